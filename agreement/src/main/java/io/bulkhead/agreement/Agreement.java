@@ -243,7 +243,7 @@ public final class Agreement {
     }
 
     private AgreementStatus.Role getRole(Generation current) {
-        if (!monitor.hasQuorum()) {
+        if (!monitor.hasQuorum() || monitor.isDiskStalled()) {
             return AgreementStatus.Role.STALLED;
         }
         if (current.execution.isStopped()) {

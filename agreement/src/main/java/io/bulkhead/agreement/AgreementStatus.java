@@ -26,7 +26,7 @@ public record AgreementStatus(
         RECOVERING,
         /** Waits for a generation to start. */
         WAITING,
-        /** Reaches fewer than two peers, or has seen no batch commit for some seconds. */
+        /** Reaches fewer than two peers, or for some seconds has seen no batch commit or its disk complete a write. */
         STALLED,
         /** Orders batches and stores entries, but does not execute this generation. */
         WITNESS,

@@ -46,6 +46,10 @@ final class GroupMonitor {
         return stallNs < MIN_FAULT_DURATION_NS && 1 + peers.count(peers::isLive) >= Quorums.QUORUM;
     }
 
+    boolean isDiskStalled() {
+        return replica.store().getWriteAgeNs() >= MIN_FAULT_DURATION_NS;
+    }
+
     void step(@Nullable Generation current) {
         Position position = current == null || current.views.getCommittedIndex() == 0 || !current.views.hasJoined()
                 ? committed
@@ -56,7 +60,7 @@ final class GroupMonitor {
         if (nowNs >= nextCheckNs) {
             nextCheckNs = nowNs + CHECK_INTERVAL_NS;
             updateFaults();
-            if (stallNs >= MIN_FAULT_DURATION_NS && nowNs >= nextLogNs) {
+            if ((stallNs >= MIN_FAULT_DURATION_NS || isDiskStalled()) && nowNs >= nextLogNs) {
                 nextLogNs = nowNs + LOG_INTERVAL_NS;
                 LOG.warn("{} Faults, by replica index: {}", explainWait(), faults);
             }
@@ -64,6 +68,9 @@ final class GroupMonitor {
     }
 
     private String explainWait() {
+        if (isDiskStalled()) {
+            return "The disk has not completed a write for several seconds, so this replica adds no redundancy.";
+        }
         return recovery.isComplete()
                 ? "No batch commits, so this replica serves no request. The group needs three connected replicas: start or replace the missing ones."
                 : "This replica cannot prove that its disk is current until it has caught up with all three peers. Start or replace the missing ones, or, if one is lost or a revoked key has signed its last entry, run 'bulkhead replica force-recovery'.";

@@ -25,6 +25,7 @@ final class Store {
     private DiskState state;
     private DiskState durableState;
     private @Nullable DiskState writtenState;
+    private long writeStartNs;
     private @Nullable Certificate downloadTarget;
     private Certificate tipEndorsement = Certificate.getDefaultInstance();
 
@@ -122,9 +123,15 @@ final class Store {
     void startWrite() {
         if (writtenState == null && !state.equals(durableState)) {
             writtenState = state;
+            writeStartNs = peers.getNowNs();
             effects.write(new DiskWrite(unwrittenEntries, state, chain.getFirstIndex()));
             unwrittenEntries = new ArrayList<>();
         }
+    }
+
+    /** Returns how long the write in progress has taken, or 0. */
+    long getWriteAgeNs() {
+        return writtenState == null ? 0 : peers.getNowNs() - writeStartNs;
     }
 
     void onWritten() {

@@ -1,6 +1,8 @@
 package io.bulkhead.replication;
 
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -18,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread that opens the vote gate, starts elections, and makes a leader without a quorum step down. It replaces
+ * The thread that opens the vote gate, starts elections, and makes a leader without a quorum or a disk step down. It replaces
  * Ratis's timers, which cannot react to a closed connection or adapt to an overloaded machine.
  *
  * <p>A replica stands for election only after a majority has told it that they have no leader and would vote for it,
@@ -46,6 +48,8 @@ final class ElectionMonitor {
     private final int majority;
     private final VoteGate gate;
     private final FailureDetector failureDetector;
+    private final DiskWatchdog watchdog;
+    private final Leadership leadership;
     private final ReplicaDirectory directory;
     private final PeerPoller poller;
     private final Semaphore wakeSignal = new Semaphore(0);
@@ -57,6 +61,7 @@ final class ElectionMonitor {
 
     private long nextPollNs = startNs;
     private long nextWarningNs = startNs;
+    private boolean hasSkippedTerms;
 
     /** When this replica last lacked the support of a majority. */
     private long unsupportedNs = startNs;
@@ -66,6 +71,8 @@ final class ElectionMonitor {
             Collection<PeerClient> clients,
             VoteGate gate,
             FailureDetector failureDetector,
+            DiskWatchdog watchdog,
+            Leadership leadership,
             ReplicaDirectory directory,
             Executor executor) {
         this.division = division;
@@ -75,6 +82,8 @@ final class ElectionMonitor {
         this.majority = (clients.size() + 1) / 2 + 1;
         this.gate = gate;
         this.failureDetector = failureDetector;
+        this.watchdog = watchdog;
+        this.leadership = leadership;
         this.directory = directory;
         this.poller = new PeerPoller(clients, executor, this::wake);
     }
@@ -102,13 +111,24 @@ final class ElectionMonitor {
     PeerState getOwnState() {
         TermIndex lastEntry = getLastEntry();
         String leaderId = info.isFollower() ? failureDetector.getLiveLeaderId(System.nanoTime()) : ownId;
+        boolean stalled = watchdog.isStalled();
         return new PeerState(
                 info.getCurrentTerm(),
                 lastEntry,
-                leaderId,
-                gate.getRequiredEntry(lastEntry),
+                stalled ? "" : leaderId,
+                stalled ? PeerState.UNREACHABLE_ENTRY : gate.getRequiredEntry(lastEntry),
                 directory.isDamaged(),
                 null);
+    }
+
+    /**
+     * Moves beyond every term that an absent or deleted disk may have used. Raft takes two entries with the same term and index
+     * for equal. The time in microseconds also exceeds the terms of an earlier skip that no present replica knows of.
+     */
+    void skipUnknownTerms() throws IOException {
+        long nowUs = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        RatisInternals.becomeFollower(
+                division, Math.max(info.getCurrentTerm() + LeaderLog.RESTORE_TERM_INCREMENT, nowUs));
     }
 
     /** Is meaningful only on a leader, which calls every peer regularly. Thread-safe. */
@@ -126,6 +146,10 @@ final class ElectionMonitor {
 
     /** Returns the time until the next step. */
     private long step(long nowNs) throws IOException {
+        if (watchdog.isStalled()) {
+            handleStalledDisk(nowNs);
+            return TICK_NS;
+        }
         if (!gate.isOpen()) {
             recover(nowNs);
         }
@@ -160,10 +184,13 @@ final class ElectionMonitor {
                 .filter(Objects::nonNull)
                 .toList();
         boolean proven = (states.size() == clients.size() + 1 || !stopStates.isEmpty()) && damagedCount < majority;
-        if (proven || (states.size() >= majority && directory.isRecoveryForced())) {
+        if (proven) {
             states.addAll(stopStates);
             adoptHighestTerm(states);
             gate.setBounds(states);
+        }
+        if (directory.isRecoveryForced()) {
+            forceRecovery(proven);
         }
         if (gate.tryOpen(getLastEntry())) {
             directory.finishRecovery();
@@ -173,6 +200,35 @@ final class ElectionMonitor {
                     "This replica cannot prove that its disk is current, and does not vote until it has heard from all peers and caught up. Unreachable: {}. Replicas with a corrupt disk: {}. Start or replace the missing replicas. 'bulkhead replica force-recovery' proceeds without them, and loses the writes that only they have.",
                     poller.getErrors(),
                     damagedCount);
+        }
+    }
+
+    /** Settles for the peers that still answer, since the log of one that has answered and is lost cannot be copied. */
+    private void forceRecovery(boolean proven) throws IOException {
+        List<PeerState> states =
+                new ArrayList<>(poller.getReachableStates(startNs).values());
+        if (states.size() + 1 < majority || (proven && states.size() == clients.size())) {
+            return;
+        }
+        if (!hasSkippedTerms) {
+            hasSkippedTerms = true;
+            adoptHighestTerm(poller.getStates(startNs).values());
+            skipUnknownTerms();
+            LOGGER.warn("Recovery is forced, in term {}", info.getCurrentTerm());
+        }
+        states.add(getOwnState());
+        gate.setBounds(states);
+    }
+
+    private void handleStalledDisk(long nowNs) throws IOException {
+        if (claimWarning(nowNs, nowNs - FIRST_WARNING_DELAY_NS)) {
+            LOGGER.warn(
+                    "The disk has not completed a write for several seconds. This replica neither leads nor votes until it does.");
+        }
+        if (info.isLeader()) {
+            // First, since Ratis's lock may be held by a thread that waits for the disk.
+            leadership.endTerm();
+            RatisInternals.becomeFollower(division, info.getCurrentTerm());
         }
     }
 
@@ -199,7 +255,8 @@ final class ElectionMonitor {
             }
             voteCount += state.wouldVoteFor(lastEntry) ? 1 : 0;
             int order = state.lastEntry().compareTo(lastEntry);
-            betterCandidate |= order > 0 || (order == 0 && peer.getKey().compareTo(ownId) < 0);
+            betterCandidate |= state.wouldVoteFor(state.lastEntry())
+                    && (order > 0 || (order == 0 && peer.getKey().compareTo(ownId) < 0));
         }
         if (voteCount < majority) {
             if (claimWarning(nowNs, searchStartNs)) {
@@ -216,6 +273,8 @@ final class ElectionMonitor {
         if (betterCandidate && nowNs - Math.max(unsupportedNs, searchStartNs) < timeoutNs) {
             return;
         }
+        // Ratis would stay a candidate for ever if it could not write its vote.
+        directory.checkWritable();
         long term = Math.max(ownTerm, adoptHighestTerm(states.values()));
         LOGGER.info("Standing for election in term {}", term + 1);
         searchStartNs = nowNs;

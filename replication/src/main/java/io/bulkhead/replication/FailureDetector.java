@@ -48,6 +48,13 @@ final class FailureDetector {
         lastContactNs = nowNs;
     }
 
+    /** Records the arrival of a part of a request, which may take longer than the timeout on a slow link. */
+    synchronized void recordProgress(String peerId, long nowNs) {
+        if (leaderId.equals(peerId)) {
+            lastContactNs = nowNs;
+        }
+    }
+
     synchronized void recordDisconnection(String peerId) {
         if (leaderId.equals(peerId)) {
             leaderId = "";

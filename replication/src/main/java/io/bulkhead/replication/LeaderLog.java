@@ -4,7 +4,7 @@ import java.util.List;
 
 /** The right of one leader, for one term, to write to its group's replicated store. */
 public interface LeaderLog {
-    /** The restore of a backup raises the term by at least this much. */
+    /** A restore or a forced recovery, either of which may lose writes, raises the term by at least this much. */
     long RESTORE_TERM_INCREMENT = 1_000_000;
 
     /** Returns a number that is higher for every later leader of the group. */

@@ -32,12 +32,14 @@ final class PeerClient {
     /** In election timeouts. A candidate that lacks a majority waits this long for a silent peer. */
     private static final int VOTE_TIMEOUT_FACTOR = 2;
 
-    private record Call(Thread thread, long deadlineNs) {}
+    /** {@code timeoutNs} limits the time without progress, so that a large request survives a slow link. */
+    private record Call(Thread thread, long timeoutNs, long progressNs) {}
 
     private final Member peer;
     private final long incarnation;
     private final SSLContext sslContext;
     private final FailureDetector failureDetector;
+    private final DiskWatchdog watchdog;
     private final ReentrantLock callLock = new ReentrantLock(true);
 
     /** Guarded by callLock. */
@@ -51,11 +53,17 @@ final class PeerClient {
     private volatile long lastReplyNs = System.nanoTime();
 
     /** {@code incarnation} is a random number that names this run of the calling replica. */
-    PeerClient(Member peer, long incarnation, SSLContext sslContext, FailureDetector failureDetector) {
+    PeerClient(
+            Member peer,
+            long incarnation,
+            SSLContext sslContext,
+            FailureDetector failureDetector,
+            DiskWatchdog watchdog) {
         this.peer = peer;
         this.incarnation = incarnation;
         this.sslContext = sslContext;
         this.failureDetector = failureDetector;
+        this.watchdog = watchdog;
     }
 
     String getPeerId() {
@@ -112,7 +120,7 @@ final class PeerClient {
 
     /** Enforces the timeout of the current call. A socket's own timeout would not cover a blocked write. */
     synchronized void abortOverdueCall() {
-        if (currentCall != null && System.nanoTime() - currentCall.deadlineNs() > 0) {
+        if (currentCall != null && System.nanoTime() - currentCall.progressNs() > currentCall.timeoutNs()) {
             PeerConnection.abort(socket);
         }
     }
@@ -130,7 +138,7 @@ final class PeerClient {
 
     private byte[] call(FrameType type, byte[] body, int timeoutFactor) throws IOException {
         long timeoutNs = timeoutFactor * failureDetector.getTimeoutNs();
-        Call call = new Call(Thread.currentThread(), System.nanoTime() + timeoutNs);
+        Call call = new Call(Thread.currentThread(), timeoutNs, System.nanoTime());
         try {
             if (!callLock.tryLock(timeoutNs, TimeUnit.NANOSECONDS)) {
                 throw new SocketTimeoutException(peer.id() + " has not answered an earlier request");
@@ -159,12 +167,24 @@ final class PeerClient {
         if (closed) {
             throw new IOException("the replica has stopped");
         }
+        if (watchdog.isStalled()) {
+            // A follower looks for a new leader as soon as the connection closes.
+            PeerConnection.abort(socket);
+            throw new IOException("this replica's disk is stalled");
+        }
         if (socket.isClosed()) {
             socket = new Socket();
             connection = null;
         }
         currentCall = call;
         return socket;
+    }
+
+    private synchronized void recordProgress() {
+        lastReplyNs = System.nanoTime();
+        if (currentCall != null) {
+            currentCall = new Call(currentCall.thread(), currentCall.timeoutNs(), lastReplyNs);
+        }
     }
 
     private Frame exchange(Socket callSocket, FrameType type, byte[] body) throws IOException {
@@ -175,8 +195,13 @@ final class PeerClient {
                         peer.address().getHostString(), peer.address().getPort()));
                 connection = new PeerConnection(callSocket, sslContext, true, Set.of(peer.id()));
             }
-            connection.write(type, body);
-            return connection.read();
+            connection.write(type, body, this::recordProgress);
+            Frame frame = connection.read(this::recordProgress);
+            while (frame.type() == FrameType.PROGRESS) {
+                recordProgress();
+                frame = connection.read(this::recordProgress);
+            }
+            return frame;
         } catch (IOException | RuntimeException e) {
             PeerConnection.abort(callSocket);
             throw e;

@@ -33,11 +33,18 @@ final class PeerConnection {
         SURVEY,
         START_ELECTION,
         RECORD_STOP,
-        CALL
+        CALL,
+        /** Precedes the answer to a request that arrives slowly. The request may be waiting in buffers on the way. */
+        PROGRESS
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Frames are never compared, and a copy would cost a megabyte.
     record Frame(FrameType type, byte[] body) {}
+
+    /** Is told of each TLS record of a body but the first. */
+    interface ProgressListener {
+        void onProgress() throws IOException;
+    }
 
     private static final int PROTOCOL_VERSION = 2;
     private static final int MAX_BODY_BYTES = 2 * RatisSettings.MAX_REQUEST_BYTES;
@@ -71,14 +78,23 @@ final class PeerConnection {
     }
 
     void write(FrameType type, byte[] body) throws IOException {
+        write(type, body, () -> {});
+    }
+
+    void write(FrameType type, byte[] body, ProgressListener listener) throws IOException {
         output.writeByte(PROTOCOL_VERSION);
         output.writeByte(type.ordinal());
         output.writeInt(body.length);
-        output.write(body);
+        for (int offset = 0; offset < body.length; offset += TLS_RECORD_BYTES) {
+            if (offset > 0) {
+                listener.onProgress();
+            }
+            output.write(body, offset, Math.min(TLS_RECORD_BYTES, body.length - offset));
+        }
         output.flush();
     }
 
-    Frame read() throws IOException {
+    Frame read(ProgressListener listener) throws IOException {
         UnsupportedFormatException.checkVersion("a frame from " + peerId, input.readUnsignedByte(), PROTOCOL_VERSION);
         int type = input.readUnsignedByte();
         int length = input.readInt();
@@ -86,7 +102,12 @@ final class PeerConnection {
             throw new ProtocolException(peerId + " sent an invalid frame of type " + type + " and length " + length);
         }
         byte[] body = new byte[length];
-        input.readFully(body);
+        for (int offset = 0; offset < length; offset += TLS_RECORD_BYTES) {
+            if (offset > 0) {
+                listener.onProgress();
+            }
+            input.readFully(body, offset, Math.min(TLS_RECORD_BYTES, length - offset));
+        }
         return new Frame(FRAME_TYPES[type], body);
     }
 

@@ -29,6 +29,8 @@ final class PeerServer {
     /** Bounds the threads that unauthenticated clients hold. The oldest handshake yields to a new one. */
     private static final int MAX_HANDSHAKES = 16;
 
+    private static final long PROGRESS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final ServerSocket serverSocket;
     private final SSLContext sslContext;
     private final Set<String> peerIds;
@@ -102,7 +104,18 @@ final class PeerServer {
     }
 
     private static void answer(PeerConnection connection, PeerService service) throws IOException {
-        Frame request = connection.read();
+        Frame request = connection.read(new PeerConnection.ProgressListener() {
+            private long reportedNs = System.nanoTime();
+
+            @Override
+            public void onProgress() throws IOException {
+                if (System.nanoTime() - reportedNs >= PROGRESS_INTERVAL_NS) {
+                    reportedNs = System.nanoTime();
+                    service.onProgress(connection.getPeerId());
+                    connection.write(FrameType.PROGRESS, new byte[0]);
+                }
+            }
+        });
         Frame reply;
         try {
             reply = new Frame(FrameType.REPLY, service.handle(connection.getPeerId(), request));

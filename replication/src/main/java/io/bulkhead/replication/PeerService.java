@@ -5,6 +5,8 @@ import io.bulkhead.replication.PeerConnection.Frame;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -15,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.RatisInternals;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.common.primitives.Ints;
 import org.apache.ratis.thirdparty.com.google.common.primitives.Longs;
 import org.apache.ratis.util.function.CheckedSupplier;
@@ -27,8 +30,11 @@ final class PeerService {
     private final SnapshotStore snapshots;
     private final VoteGate gate;
     private final FailureDetector failureDetector;
+    private final DiskWatchdog watchdog;
     private final ElectionMonitor monitor;
     private final Leadership leadership;
+    private final Consumer<Exception> onFailure;
+    private final Runnable onDiverged;
     private final StopRecords stopRecords = new StopRecords();
 
     /** Held until a leader's request is on disk, so that no reply vouches for an entry that is only in memory. */
@@ -43,8 +49,11 @@ final class PeerService {
             SnapshotStore snapshots,
             VoteGate gate,
             FailureDetector failureDetector,
+            DiskWatchdog watchdog,
             ElectionMonitor monitor,
-            Leadership leadership) {
+            Leadership leadership,
+            Consumer<Exception> onFailure,
+            Runnable onDiverged) {
         this.division = division;
         // The division runs a request on the calling thread, while the server would hand it to a pool.
         this.ratis = (RaftServerProtocol) division;
@@ -52,8 +61,11 @@ final class PeerService {
         this.snapshots = snapshots;
         this.gate = gate;
         this.failureDetector = failureDetector;
+        this.watchdog = watchdog;
         this.monitor = monitor;
         this.leadership = leadership;
+        this.onFailure = onFailure;
+        this.onDiverged = onDiverged;
     }
 
     byte[] handle(String peerId, Frame request) throws IOException {
@@ -75,8 +87,12 @@ final class PeerService {
             case INSTALL_SNAPSHOT ->
                 installSnapshot(peerId, InstallSnapshotRequestProto.parseFrom(body))
                         .toByteArray();
-            case REPLY, REFUSAL -> throw new ProtocolException(request.type() + " is not a request");
+            case REPLY, REFUSAL, PROGRESS -> throw new ProtocolException(request.type() + " is not a request");
         };
+    }
+
+    void onProgress(String peerId) {
+        failureDetector.recordProgress(peerId, System.nanoTime());
     }
 
     void onDisconnected(String peerId) {
@@ -111,11 +127,15 @@ final class PeerService {
 
     private byte[] startElection(long term) throws IOException {
         checkRecoveredInTerm(term);
-        RatisInternals.startElection(division, term);
-        return new byte[0];
+        return writeToDisk(() -> {
+            directory.checkWritable();
+            RatisInternals.startElection(division, term);
+            return new byte[0];
+        });
     }
 
     private void checkRecoveredInTerm(long term) throws IOException {
+        watchdog.checkNotStalled();
         if (!gate.isOpen() || term != division.getInfo().getCurrentTerm()) {
             throw new IOException("the replica is recovering, or is not in term " + term);
         }
@@ -124,24 +144,34 @@ final class PeerService {
     private RequestVoteReplyProto requestVote(String peerId, RequestVoteRequestProto request) throws IOException {
         checkSender(peerId, request.getServerRequest());
         gate.checkVote(request);
-        RequestVoteReplyProto reply = ratis.requestVote(request);
-        if (reply.getServerReply().getSuccess()) {
-            directory.syncLogDirectory();
-            failureDetector.recordContact(peerId, System.nanoTime());
-        }
-        // Ratis ignores a voter that reports an empty log. The gate is the stronger rule, and lets one survivor lead.
-        return reply.toBuilder().clearLastEntry().build();
+        return writeToDisk(() -> {
+            RequestVoteReplyProto reply = ratis.requestVote(request);
+            if (reply.getServerReply().getSuccess()) {
+                directory.syncLogDirectory();
+                failureDetector.recordContact(peerId, System.nanoTime());
+            }
+            // Ratis ignores a voter with an empty log. The gate is the stronger rule, and lets one survivor lead.
+            return reply.toBuilder().clearLastEntry().build();
+        });
     }
 
     private AppendEntriesReplyProto appendEntries(String peerId, AppendEntriesRequestProto request) throws IOException {
         checkSender(peerId, request.getServerRequest());
-        return serveLeader(peerId, request.getLeaderTerm(), () -> ratis.appendEntries(request));
+        Stream<TermIndex> entries = Stream.concat(
+                request.hasPreviousLog() ? Stream.of(TermIndex.valueOf(request.getPreviousLog())) : Stream.empty(),
+                request.getEntriesList().stream().map(TermIndex::valueOf));
+        return serveLeader(peerId, request.getLeaderTerm(), entries, () -> ratis.appendEntries(request));
     }
 
     private InstallSnapshotReplyProto installSnapshot(String peerId, InstallSnapshotRequestProto request)
             throws IOException {
         checkSender(peerId, request.getServerRequest());
-        return serveLeader(peerId, request.getLeaderTerm(), () -> {
+        TermIndex lastEntry = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+        return serveLeader(peerId, request.getLeaderTerm(), Stream.of(lastEntry), () -> {
+            if (request.getSnapshotChunk().getRequestIndex() == 0
+                    && request.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
+                directory.deletePartialSnapshots();
+            }
             InstallSnapshotReplyProto reply = ratis.installSnapshot(request);
             if (request.getSnapshotChunk().getDone()) {
                 snapshots.refresh();
@@ -150,11 +180,26 @@ final class PeerService {
         });
     }
 
-    private <T> T serveLeader(String peerId, long term, CheckedSupplier<T, IOException> handler) throws IOException {
+    /** {@code entries} are those of the leader's log that the request names. */
+    private <T> T serveLeader(
+            String peerId, long term, Stream<TermIndex> entries, CheckedSupplier<T, IOException> handler)
+            throws IOException {
         gate.checkLeader(term);
+        return writeToDisk(() -> serveLeaderInOrder(peerId, term, entries, handler));
+    }
+
+    private <T> T serveLeaderInOrder(
+            String peerId, long term, Stream<TermIndex> entries, CheckedSupplier<T, IOException> handler)
+            throws IOException {
         synchronized (logLock) {
+            // Before the term, so that it has no entry of a later term than the request's.
+            CommittedPrefix committed = CommittedPrefix.read(division);
             if (term < division.getInfo().getCurrentTerm()) {
                 return handler.get();
+            }
+            if (entries.anyMatch(committed::contradicts)) {
+                onDiverged.run();
+                throw new IOException("the leader's log lacks the committed entry " + committed.lastEntry());
             }
             failureDetector.recordContact(peerId, System.nanoTime());
             failureDetector.setRequestRunning(true);
@@ -169,6 +214,21 @@ final class PeerService {
                 failureDetector.recordContact(peerId, System.nanoTime());
                 failureDetector.setRequestRunning(false);
             }
+        }
+    }
+
+    /** Ratis throws alike for a request that is out of order and for a full disk, which must stop the replica. */
+    private <T> T writeToDisk(CheckedSupplier<T, IOException> operation) throws IOException {
+        watchdog.checkNotStalled();
+        try {
+            return watchdog.watchOperation(operation);
+        } catch (IOException | RuntimeException e) {
+            try {
+                directory.checkWritable();
+            } catch (IOException diskFailure) {
+                onFailure.accept(diskFailure);
+            }
+            throw e;
         }
     }
 

@@ -50,6 +50,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     private final Map<String, PeerClient> clients;
     private final VoteGate gate;
     private final ReplicaDirectory directory;
+    private final DiskWatchdog watchdog;
     private final Leadership leadership;
     private final Tuning tuning;
     private final Consumer<Exception> onFailure;
@@ -62,6 +63,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
             Map<String, PeerClient> clients,
             VoteGate gate,
             ReplicaDirectory directory,
+            DiskWatchdog watchdog,
             Leadership leadership,
             Tuning tuning,
             Consumer<Exception> onFailure) {
@@ -69,6 +71,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
         this.clients = clients;
         this.gate = gate;
         this.directory = directory;
+        this.watchdog = watchdog;
         this.leadership = leadership;
         this.tuning = tuning;
         this.onFailure = onFailure;
@@ -101,8 +104,11 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         gate.checkVote(request);
-        directory.syncLogDirectory();
-        return getClient(request.getServerRequest()).requestVote(request);
+        PeerClient client = watchdog.watchOperation(() -> {
+            directory.syncLogDirectory();
+            return getClient(request.getServerRequest());
+        });
+        return client.requestVote(request);
     }
 
     @Override

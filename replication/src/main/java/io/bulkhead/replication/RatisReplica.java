@@ -53,6 +53,8 @@ final class RatisReplica implements Replica {
     private final ExecutorService threads;
     private final ReplicaDirectory directory;
     private final FailureDetector failureDetector;
+    private final DiskWatchdog watchdog;
+    private final Runnable onDiverged;
     private final long incarnation = new SecureRandom().nextLong();
     private final VoteGate gate = new VoteGate();
     private final Map<String, PeerClient> clients = new LinkedHashMap<>();
@@ -64,12 +66,15 @@ final class RatisReplica implements Replica {
     private final LeadershipTransfer transfer;
     private final AtomicBoolean stopped = new AtomicBoolean();
 
-    static Replica start(ReplicaConfig config, Tuning tuning, ReplicaListener listener, Executor executor)
+    /** {@code onDiverged} runs if the replica stops because a leader's log lacks entries that it has applied. */
+    static RatisReplica start(
+            ReplicaConfig config, Tuning tuning, ReplicaListener listener, Executor executor, Runnable onDiverged)
             throws IOException {
         ReplicaDirectory directory = new ReplicaDirectory(config);
         try {
-            RatisReplica replica = new RatisReplica(config, tuning, listener, executor, directory);
+            RatisReplica replica = new RatisReplica(config, tuning, listener, executor, onDiverged, directory);
             replica.threads.execute(replica::runMonitor);
+            replica.threads.execute(() -> replica.watchdog.runProbes(replica.division));
             return replica;
         } catch (IOException | RuntimeException e) {
             directory.close();
@@ -82,12 +87,14 @@ final class RatisReplica implements Replica {
             Tuning tuning,
             ReplicaListener listener,
             Executor listenerExecutor,
+            Runnable onDiverged,
             ReplicaDirectory directory)
             throws IOException {
         this.config = config;
         this.tuning = tuning;
         this.listener = listener;
         this.listenerExecutor = listenerExecutor;
+        this.onDiverged = onDiverged;
         this.directory = directory;
         // The pool is unbounded, so it rejects a task only after close.
         threads = new ThreadPoolExecutor(
@@ -99,6 +106,7 @@ final class RatisReplica implements Replica {
                 ConcurrentUtils.newThreadFactory("replica-" + config.replicaId()),
                 new ThreadPoolExecutor.DiscardPolicy());
         failureDetector = new FailureDetector(tuning);
+        watchdog = new DiskWatchdog(failureDetector, tuning);
         for (Member peer : config.peers()) {
             clients.put(peer.id(), createClient(peer));
         }
@@ -111,7 +119,8 @@ final class RatisReplica implements Replica {
             peerServer.close();
             throw e;
         }
-        monitor = new ElectionMonitor(division, clients.values(), gate, failureDetector, directory, threads);
+        monitor = new ElectionMonitor(
+                division, clients.values(), gate, failureDetector, watchdog, leadership, directory, threads);
         transfer = new LeadershipTransfer(division, clients, monitor, failureDetector, threads);
     }
 
@@ -190,9 +199,24 @@ final class RatisReplica implements Replica {
 
     @Override
     public void close() {
+        stopRatis();
+        IOUtils.cleanup(LOGGER, directory);
+    }
+
+    void closeAndDiscardLog() throws IOException {
+        try (directory) {
+            stopRatis();
+            LOGGER.warn(
+                    "A forced recovery or a restore has gone on without writes that this replica has. Moved its files to {}, and will copy the data from the leader",
+                    directory.quarantine());
+        }
+    }
+
+    private void stopRatis() {
         boolean wasRunning = !stopped.getAndSet(true);
         disconnect();
         monitor.close();
+        watchdog.close();
         if (wasRunning && gate.isOpen() && !clients.isEmpty()) {
             recordStop();
         }
@@ -205,11 +229,11 @@ final class RatisReplica implements Replica {
             Thread.currentThread().interrupt();
         }
         RatisInternals.stopCacheEviction(division);
-        IOUtils.cleanup(LOGGER, server, directory);
+        IOUtils.cleanup(LOGGER, server);
     }
 
     private PeerClient createClient(Member peer) {
-        return new PeerClient(peer, incarnation, config.sslContext(), failureDetector);
+        return new PeerClient(peer, incarnation, config.sslContext(), failureDetector, watchdog);
     }
 
     /** Uses new connections: the state is final only because Raft's own are closed. */
@@ -228,6 +252,8 @@ final class RatisReplica implements Replica {
     private Role getRole(boolean elected) {
         if (stopped.get()) {
             return Role.STOPPED;
+        } else if (watchdog.isStalled()) {
+            return Role.STALLED;
         } else if (elected) {
             return Role.LEADER;
         } else if (!gate.isOpen()) {
@@ -239,12 +265,20 @@ final class RatisReplica implements Replica {
     private void runMonitor() {
         try {
             if (directory.isRestored()) {
-                RatisInternals.becomeFollower(
-                        division, division.getInfo().getCurrentTerm() + LeaderLog.RESTORE_TERM_INCREMENT);
+                monitor.skipUnknownTerms();
             }
             SnapshotStore snapshots = (SnapshotStore) division.getStateMachine().getStateMachineStorage();
-            peerServer.start(
-                    new PeerService(division, directory, snapshots, gate, failureDetector, monitor, leadership));
+            peerServer.start(new PeerService(
+                    division,
+                    directory,
+                    snapshots,
+                    gate,
+                    failureDetector,
+                    watchdog,
+                    monitor,
+                    leadership,
+                    this::fail,
+                    this::stopDiverged));
             monitor.run();
         } catch (IOException | InterruptedException | RuntimeException e) {
             fail(e);
@@ -275,8 +309,8 @@ final class RatisReplica implements Replica {
         List<RaftPeer> members = Stream.concat(Stream.of(config.replicaId()), clients.keySet().stream())
                 .map(id -> RaftPeer.newBuilder().setId(id).build())
                 .toList();
-        PeerTransport transport =
-                new PeerTransport(config.listenAddress(), clients, gate, directory, leadership, tuning, this::fail);
+        PeerTransport transport = new PeerTransport(
+                config.listenAddress(), clients, gate, directory, watchdog, leadership, tuning, this::fail);
         RaftServer newServer = RaftServer.newBuilder()
                 .setServerId(members.get(0).getId())
                 .setGroup(RaftGroup.valueOf(RaftGroupId.valueOf(directory.getGroupUuid()), members))
@@ -317,6 +351,13 @@ final class RatisReplica implements Replica {
                     cause);
             disconnect();
             listenerExecutor.execute(() -> listener.onFailed(failure));
+        }
+    }
+
+    private void stopDiverged() {
+        if (stopped.compareAndSet(false, true)) {
+            disconnect();
+            onDiverged.run();
         }
     }
 

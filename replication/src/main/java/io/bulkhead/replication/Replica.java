@@ -18,7 +18,7 @@ public interface Replica extends AutoCloseable {
      */
     static Replica start(ReplicaConfig config, long expectedStoreBytes, ReplicaListener listener, Executor executor)
             throws IOException {
-        return RatisReplica.start(config, Tuning.createForStore(expectedStoreBytes), listener, executor);
+        return new RestartingReplica(config, Tuning.createForStore(expectedStoreBytes), listener, executor);
     }
 
     /** Returns the current state, without blocking. */

@@ -44,13 +44,15 @@ final class ReplicaDirectory implements Closeable {
         lockFile = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             lock();
-            checkWritable();
+            deletePartialSnapshots();
+            checkWritable(getTemporaryFile());
             checkIdentity(config);
             // An operator's override applies only to the run that the operator saw.
             Files.deleteIfExists(root.resolve(FORCE_RECOVERY_MARKER));
             Files.write(root.resolve(RECOVERING_MARKER), new byte[0]);
-            // Ratis never removes the part of a snapshot that it was receiving.
-            FileUtils.deleteFully(getGroupDirectory().resolve("tmp"));
+            // Ratis prefers these copies of the members, which have no checksum, to the configured ones.
+            Files.deleteIfExists(getLogDirectory().resolve("raft-meta.conf"));
+            Files.deleteIfExists(getLogDirectory().resolve("raft-meta.bootstrap"));
             damaged = Files.exists(root.resolve(DAMAGED_MARKER));
         } catch (IOException e) {
             lockFile.close();
@@ -94,7 +96,12 @@ final class ReplicaDirectory implements Closeable {
         damaged = false;
     }
 
-    /** Moves the unreadable log and snapshot aside, and returns where they are. */
+    /** Ratis never removes the part of a snapshot that it was receiving. */
+    void deletePartialSnapshots() throws IOException {
+        FileUtils.deleteFully(getGroupDirectory().resolve("tmp"));
+    }
+
+    /** Moves the unusable log and snapshot aside, and returns where they are. */
     Path quarantine() throws IOException {
         Path destination = root.resolve("corrupt");
         if (damaged && Files.exists(destination)) {
@@ -171,13 +178,18 @@ final class ReplicaDirectory implements Closeable {
         }
     }
 
-    private void checkWritable() throws IOException {
+    /** Leaves the temporary file to the thread that writes snapshots. */
+    synchronized void checkWritable() throws IOException {
+        checkWritable(root.resolve("probe"));
+    }
+
+    private void checkWritable(Path file) throws IOException {
         try {
-            Files.write(getTemporaryFile(), new byte[WRITE_PROBE_BYTES]);
+            Files.write(file, new byte[WRITE_PROBE_BYTES]);
         } catch (IOException e) {
             throw new IOException("cannot write to directory " + root + ": " + e.getMessage(), e);
         } finally {
-            Files.deleteIfExists(getTemporaryFile());
+            Files.deleteIfExists(file);
         }
     }
 

@@ -27,6 +27,8 @@ public record ReplicaStatus(
         FOLLOWER,
         CANDIDATE,
         LEADER,
+        /** Waits for a disk that does not complete a write, and takes no part in its group meanwhile. */
+        STALLED,
         STOPPED
     }
 

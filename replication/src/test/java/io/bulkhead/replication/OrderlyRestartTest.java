@@ -2,10 +2,13 @@ package io.bulkhead.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts while one replica of three is lost. */
 class OrderlyRestartTest extends GroupFixture {
@@ -87,6 +90,24 @@ class OrderlyRestartTest extends GroupFixture {
         } else {
             assertThat(group.awaitTermAfter(0).getValues()).isEqualTo(group.getCommittedValues());
         }
+    }
+
+    /** To the survivor this looks like {@link #peerThatMissedAWholeRunDoesNotVouchForAnOldDisk}, in which it must wait. */
+    @Test
+    @ExpectedToFail(withExceptions = ConditionTimeoutException.class)
+    void groupResumesAfterThePeerThatRecordedAStopHasCrashed() throws Exception {
+        group.startAll();
+        TestReplica replica = group.get(0);
+        group.setIsolated(group.get(2), true);
+        replica.stop();
+        group.setIsolated(group.get(2), false);
+        group.crash(group.get(1));
+
+        replica.start();
+
+        TestGroup.awaitCondition()
+                .atMost(Duration.ofSeconds(5))
+                .until(() -> replica.getStatus().isReady());
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.bulkhead.replication;
 
 import static io.bulkhead.replication.TestGroup.waitUntil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.replication.ReplicaStatus.Role;
@@ -153,6 +154,37 @@ class RecoveryTest extends GroupFixture {
 
         assertStaysLeaderless();
         assertThat(group.get(0).getDirectory().resolve("corrupt")).isNotEmptyDirectory();
+    }
+
+    @Test
+    void replicaWithACorruptListOfMembersStillElectsALeader() throws Exception {
+        TestReplica follower = startAndStopFollower(400);
+        TestReplica leader = group.awaitLeader();
+        TestReplica other = group.getOthers(leader).get(1);
+        long term = leader.getStatus().term();
+        Path file = follower.findFiles("raft-meta.conf").get(0);
+        String otherId = other.getConfig().replicaId();
+        Files.writeString(
+                file, Files.readString(file, ISO_8859_1).replace(otherId, "s" + otherId.substring(1)), ISO_8859_1);
+        follower.start();
+        group.awaitCaughtUp(follower);
+
+        leader.stop();
+
+        assertThat(group.awaitTermAfter(term).getValues()).isEqualTo(group.getCommittedValues());
+    }
+
+    /** The link passes at most 64 KiB in each delay, so the value takes twice the timeout of a call. */
+    @Test
+    void leaderRepairsAnEmptyDiskOverASlowLink() throws Exception {
+        TestReplica follower = startAndStopFollower(1);
+        group.awaitTermAfter(0).commit(List.of(TestReplica.put(1, "x".repeat(1_000_000))));
+        group.setDelay(group.awaitLeader(), follower, Duration.ofMillis(160));
+
+        follower.eraseDisk();
+        follower.start();
+
+        waitUntil(() -> follower.getReplica().findAppliedValue(0, 1) != null);
     }
 
     private TestReplica startAndStopFollower(int valueCount) throws Exception {

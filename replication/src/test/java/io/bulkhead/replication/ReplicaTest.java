@@ -187,7 +187,8 @@ class ReplicaTest extends GroupFixture {
 
     private PeerClient createClient(SSLContext context, String expectedId) {
         Member server = new Member(expectedId, group.get(0).getConfig().listenAddress());
-        return new PeerClient(server, 1, context, new FailureDetector(TestGroup.TUNING));
+        FailureDetector detector = new FailureDetector(TestGroup.TUNING);
+        return new PeerClient(server, 1, context, detector, new DiskWatchdog(detector, TestGroup.TUNING));
     }
 
     private PeerState requestState(SSLContext context, String expectedId) throws IOException {

@@ -89,7 +89,7 @@ final class TestReplica implements ReplicaListener {
     }
 
     void start() throws IOException {
-        replica = RatisReplica.start(config, tuning, this, executor);
+        replica = new RestartingReplica(config, tuning, this, executor);
     }
 
     void stop() throws Exception {

@@ -29,6 +29,7 @@ public final class Instance implements Ordering, Effects {
     private final ReplicaDisk disk;
     private final Agreement agreement;
     private long inputDelayNs;
+    private long writeDelayNs;
     private final HistoryChecker.Recorder recorder;
     private final long clockOffsetNs;
     private final long wallClockOffsetMs;
@@ -70,6 +71,10 @@ public final class Instance implements Ordering, Effects {
 
     public void setInputDelay(long delayNs) {
         inputDelayNs = delayNs;
+    }
+
+    void setWriteDelay(long delayNs) {
+        writeDelayNs = delayNs;
     }
 
     @Override
@@ -125,7 +130,8 @@ public final class Instance implements Ordering, Effects {
     @Override
     public void write(DiskWrite write) {
         long maxDelayMs = scheduler.drawChance(SLOW_WRITE_PROBABILITY) ? 60 : 3;
-        process.getHost().schedule(scheduler.drawDuration(MILLISECOND_NS / 10, maxDelayMs * MILLISECOND_NS), () -> {
+        long delayNs = writeDelayNs + scheduler.drawDuration(MILLISECOND_NS / 10, maxDelayMs * MILLISECOND_NS);
+        process.getHost().schedule(delayNs, () -> {
             disk.applyWrite(write);
             process.getHost().schedule(MILLISECOND_NS / 10, () -> call(Agreement::onWritten));
         });

@@ -145,6 +145,18 @@ class RestartTest {
     }
 
     @Test
+    void leaderWithAStalledDiskIsNotReadyWhileItsGroupCommits() {
+        ReplicaProcess leader = group.getProcess(group.replicas.getLeader());
+        leader.getInstances().get(0).setWriteDelay(10 * SECOND_NS);
+        group.runWithLoad(5 * SECOND_NS);
+        assertThat(leader.getStatus().isReady()).isFalse();
+        group.commitInput(1_000);
+
+        leader.getInstances().get(0).setWriteDelay(0);
+        group.waitUntil("the group is ready", 10_000, group.replicas::isReady);
+    }
+
+    @Test
     void orderlyRestartsNeedNoOperatorWhileAReplicaIsLost() {
         group.getProcess(3).getHost().kill();
         group.runWithLoad(SECOND_NS);

@@ -61,14 +61,15 @@ final class CounterRounds {
 
     /**
      * A switch's cached counters may date from an earlier leader's round. Round numbers include {@code term}, and start at a
-     * random offset because a group that has lost state repeats its terms.
+     * random offset because a group that has lost state repeats its terms. They stay positive, although the term after a
+     * restore has 51 bits.
      */
     CounterRounds(Children children, int domainCount, long term, RandomGenerator random) {
         this.children = children;
         states = new ChildState[domainCount];
         Arrays.setAll(states, domain -> new ChildState());
         roundLimit = new TokenBucket(ROUND_BURST_COUNT, ROUND_INTERVAL_NS);
-        round = (term << Integer.SIZE) + random.nextInt(Integer.MAX_VALUE);
+        round = ((term % Integer.MAX_VALUE) << Integer.SIZE) + random.nextInt(Integer.MAX_VALUE);
         firstRound = round + 1;
     }
 
