@@ -9,8 +9,7 @@ Open vSwitch checks only the chain. `OvsAuthorityIT` shows a switch with the fil
 | It certifies only the replicas, for their existing keys | Chosen. The migration copies one public file to each replica and each switch. |
 
 The second certificate has the serial number of the first, so the software switch still honours the network's revocation list.
-Open vSwitch has no such list, so revoking a replica replaces the authority. `revoke-superseded` does not: after a routine rotation,
-an operator who copies files only to the controllers would find out at the next reconnection.
+Open vSwitch has no such list, so revoking a replica replaces the authority. At first `revoke-superseded` did not, which was [a bug](bug-superseded-certificates.md).
 
 A bundle of both authorities during the migration proved unnecessary: open connections stay, and `OvsHostsIT` loses no packet.
 

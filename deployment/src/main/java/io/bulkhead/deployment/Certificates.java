@@ -1,5 +1,7 @@
 package io.bulkhead.deployment;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.bulkhead.transport.CertificateAuthority;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.PemFiles;
@@ -30,6 +32,11 @@ public record Certificates(Deployment deployment) {
         return getIdentity(readCertificate(process));
     }
 
+    public boolean isRevoked(String process) throws IOException {
+        return PemFiles.readRevocations(getDirectory(process).resolve(PemFiles.REVOCATIONS))
+                .isRevoked(readCertificate(process));
+    }
+
     /**
      * Gives {@code process} a new key and certificate or, in an external domain, a new key and a signing request. The
      * previous certificate stays valid until it is revoked.
@@ -54,13 +61,8 @@ public record Certificates(Deployment deployment) {
      * authorities that {@link #listAffectedAuthorities} returns for them.
      */
     public List<Identity> revoke(String name) throws IOException {
-        List<Identity> revoked =
-                revokeMatching(issued -> getIdentity(issued).name().equals(name)
-                        || getIdentity(issued).group().equals(name));
-        for (OpenFlowAuthority authority : listAffectedAuthorities(revoked)) {
-            authority.replaceAuthority();
-        }
-        return revoked;
+        return revokeMatching(issued -> getIdentity(issued).name().equals(name)
+                || getIdentity(issued).group().equals(name));
     }
 
     /** Returns the OpenFlow authorities that have certified any of {@code identities}. */
@@ -73,13 +75,22 @@ public record Certificates(Deployment deployment) {
                 .toList();
     }
 
-    /** Revokes each certificate whose holder has been issued a later one, and returns their identities. */
+    /** As {@link #revoke}, for each certificate whose holder has been issued a later one. */
     public List<Identity> revokeSuperseded() throws IOException {
         Map<Identity, BigInteger> latestSerialNumbers = new HashMap<>();
         for (X509Certificate issued : deployment.openAuthority().listIssued()) {
             latestSerialNumbers.merge(getIdentity(issued), issued.getSerialNumber(), BigInteger::max);
         }
-        return revokeMatching(issued -> !latestSerialNumbers.containsValue(issued.getSerialNumber()));
+        List<Identity> revoked = revokeMatching(issued -> !latestSerialNumbers.containsValue(issued.getSerialNumber()));
+        for (Identity identity : revoked) {
+            Path keyFile = getDirectory(identity.name()).resolve(PemFiles.KEY);
+            if (identity.role() == Role.SWITCH && Files.exists(keyFile)) {
+                // Open vSwitch ignores a new certificate that arrived after its key, until the key's file changes
+                // again.
+                PrivateFiles.write(keyFile, (Files.readString(keyFile) + "\n").getBytes(US_ASCII));
+            }
+        }
+        return revoked;
     }
 
     /**
@@ -112,7 +123,10 @@ public record Certificates(Deployment deployment) {
         return requests.stream().map(SigningRequests.Request::identity).toList();
     }
 
-    /** Installs the output of {@link #sign} in an external domain, and returns the names of its processes. */
+    /**
+     * Installs the output of {@link #sign} in an external domain, and returns the names of its processes. The utility's revocation
+     * of the previous keys cannot reach this domain's switches, so a new key of a replica replaces their authority.
+     */
     public List<String> install(Path signedDirectory) throws IOException {
         Deployment signed = Deployment.open(signedDirectory);
         List<String> processes = signed.listProcessNames();
@@ -129,7 +143,11 @@ public record Certificates(Deployment deployment) {
                 throw new IOException(certificateFile + " does not answer " + deployment.getRequestFile(process));
             }
         }
+        List<Identity> superseded = new ArrayList<>();
         for (String process : processes) {
+            if (Files.exists(getDirectory(process).resolve(PemFiles.CERTIFICATE))) {
+                superseded.add(readIdentity(process));
+            }
             Path source = signed.getProcess(process).getCredentialsDirectory();
             Path directory = getDirectory(process);
             Role role = SigningRequests.read(deployment.getRequestFile(process))
@@ -147,6 +165,7 @@ public record Certificates(Deployment deployment) {
                     StandardCopyOption.ATOMIC_MOVE);
             certifyForSwitches(process);
         }
+        replaceAuthorities(superseded);
         return processes;
     }
 
@@ -156,7 +175,16 @@ public record Certificates(Deployment deployment) {
         for (String process : deployment.listProcessNames()) {
             authority.copyRevocations(getDirectory(process));
         }
-        return revoked.stream().map(Certificates::getIdentity).toList();
+        List<Identity> identities =
+                revoked.stream().map(Certificates::getIdentity).toList();
+        replaceAuthorities(identities);
+        return identities;
+    }
+
+    private void replaceAuthorities(List<Identity> identities) throws IOException {
+        for (OpenFlowAuthority authority : listAffectedAuthorities(identities)) {
+            authority.replaceAuthority();
+        }
     }
 
     private void certifyForSwitches(String process) throws IOException {

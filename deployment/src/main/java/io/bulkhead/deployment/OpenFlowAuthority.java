@@ -5,7 +5,6 @@ import io.bulkhead.transport.PemFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.X509Certificate;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
 
@@ -41,7 +40,7 @@ public record OpenFlowAuthority(Deployment deployment, String domain) {
 
     /** Returns what an operator must do after {@link #replaceAuthority}. */
     public String describeInstallation() {
-        return "Domain %s has a new OpenFlow authority. Copy tls/%s to each of its replicas, and %s/tls/%s to each of its switches."
+        return "Domain %s has a new OpenFlow authority. Copy tls/%s to each of its replicas, and then %s/tls/%s to each of its switches, which accept the previous keys until they have it."
                 .formatted(
                         domain,
                         PemFiles.OPENFLOW_CERTIFICATE,
@@ -55,10 +54,11 @@ public record OpenFlowAuthority(Deployment deployment, String domain) {
         if (!exists() || !ProcessNames.isReplica(replica) || !Files.exists(directory.resolve(PemFiles.CERTIFICATE))) {
             return;
         }
-        X509Certificate certificate = PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE));
-        if (!PemFiles.readRevocations(directory.resolve(PemFiles.REVOCATIONS)).isRevoked(certificate)) {
+        Certificates certificates = new Certificates(deployment);
+        if (!certificates.isRevoked(replica)) {
             CertificateAuthority.open(getDirectory())
-                    .reissueCertificate(certificate, directory.resolve(PemFiles.OPENFLOW_CERTIFICATE));
+                    .reissueCertificate(
+                            certificates.readCertificate(replica), directory.resolve(PemFiles.OPENFLOW_CERTIFICATE));
         }
     }
 

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.Principal;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -246,6 +247,37 @@ final class DeploymentTest {
     }
 
     @Test
+    void revokingSupersededCertificatesShutsTheirKeysOutOfTheSwitches() throws Exception {
+        Deployment deployment = createDeployment(HostList.createLoopback(17_000));
+        Certificates certificates = new Certificates(deployment);
+        ProcessDirectory replica = deployment.getProcess("controller-north-1");
+        ProcessDirectory switches = deployment.getProcess("switches-north");
+        try (Credentials previousReplica = replica.loadCredentials();
+                Credentials previousSwitches = switches.loadCredentials()) {
+            // A closed instance does not reload its files.
+            List.of(previousReplica, previousSwitches).forEach(Credentials::close);
+            certificates.rotate("controller-north-1");
+            certificates.rotate("switches-north");
+            Path keyFile = switches.getCredentialsDirectory().resolve(PemFiles.KEY);
+            String key = Files.readString(keyFile);
+
+            certificates.revokeSuperseded();
+
+            assertThatThrownBy(() -> getOpenFlowChain(previousReplica)[0].verify(PemFiles.readCertificate(
+                                    switches.getCredentialsDirectory().resolve(PemFiles.AUTHORITY))
+                            .getPublicKey()))
+                    .isInstanceOf(GeneralSecurityException.class);
+            try (Credentials newReplica = replica.loadCredentials();
+                    Credentials newSwitches = switches.loadCredentials()) {
+                for (Credentials trusting : List.of(previousSwitches, newSwitches)) {
+                    trusting.createTrustManager(peer -> true).checkServerTrusted(getOpenFlowChain(newReplica), "EC");
+                }
+            }
+            assertThat(Files.readString(keyFile)).isNotEqualTo(key).isEqualToIgnoringNewLines(key);
+        }
+    }
+
+    @Test
     void movesAReplacedReplicaInEveryConfiguration() throws IOException {
         Deployment deployment = createDeployment(HostList.createLoopback(17_000));
 
@@ -284,14 +316,18 @@ final class DeploymentTest {
         Path switchDirectory =
                 deployment.getProcess(ProcessNames.getSwitchesName(domain)).getCredentialsDirectory();
         try (Credentials credentials = deployment.getProcess(process).loadCredentials()) {
-            var keys = credentials.createOpenFlowKeyManager();
-            keys.getCertificateChain(keys.getServerAliases("EC", new Principal[0])[0])[0].verify(
+            getOpenFlowChain(credentials)[0].verify(
                     PemFiles.readCertificate(switchDirectory.resolve(PemFiles.AUTHORITY))
                             .getPublicKey());
             return true;
         } catch (GeneralSecurityException e) {
             return false;
         }
+    }
+
+    private static X509Certificate[] getOpenFlowChain(Credentials credentials) {
+        var keys = credentials.createOpenFlowKeyManager();
+        return keys.getCertificateChain(keys.getServerAliases("EC", new Principal[0])[0]);
     }
 
     private HostList readHosts(String content) throws IOException {

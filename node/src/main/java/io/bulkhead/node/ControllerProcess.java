@@ -70,7 +70,12 @@ public final class ControllerProcess extends ReplicaProcess {
                             PeerLimits.TRUSTED,
                             loop,
                             new AdminHandler(tier, leadership, replica)));
-            new RoleTicker(tier, config.isDomain() ? Downstream.SWITCHES : Downstream.CHILDREN, leadership, replica)
+            new RoleTicker(
+                            tier,
+                            config.isDomain() ? Downstream.SWITCHES : Downstream.CHILDREN,
+                            leadership,
+                            replica,
+                            credentials)
                     .scheduleTicks(transport, loop);
             loop.start(config.isDomain() ? MAX_DOMAIN_IDLE_WAIT_NS : Controller.MAX_STEP_INTERVAL_NS);
             if (!config.isDomain()) {
@@ -129,6 +134,7 @@ public final class ControllerProcess extends ReplicaProcess {
                 config.getListenAddress(Service.RAFT).toSocketAddress(),
                 peers,
                 directory.getDataDirectory(),
-                credentials.createJdkContext(peer -> peer.isControllerOf(config.group())));
+                credentials.createJdkContext(peer -> peer.isControllerOf(config.group())),
+                credentials::getCertificate);
     }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bulkhead.controller.leadership.HandoverPolicy;
 import io.bulkhead.replication.Replica;
 import io.bulkhead.replication.Survey;
+import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Transport;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -21,13 +22,20 @@ final class RoleTicker implements HandoverPolicy.Followers {
     private final Tier tier;
     private final Leadership leadership;
     private final Replica replica;
+    private final Credentials credentials;
     private final HandoverPolicy policy;
     private @Nullable ByteString followedInventory;
 
-    RoleTicker(Tier tier, HandoverPolicy.Downstream downstream, Leadership leadership, Replica replica) {
+    RoleTicker(
+            Tier tier,
+            HandoverPolicy.Downstream downstream,
+            Leadership leadership,
+            Replica replica,
+            Credentials credentials) {
         this.tier = tier;
         this.leadership = leadership;
         this.replica = replica;
+        this.credentials = credentials;
         policy = new HandoverPolicy(tier::getLinks, downstream, this);
     }
 
@@ -66,7 +74,10 @@ final class RoleTicker implements HandoverPolicy.Followers {
     private void runTick() {
         long term = leadership.getTermNumber();
         if (term != 0) {
-            policy.tick(term);
+            // A follower that has yet to load a revocation still reaches the switches whose sessions it ends.
+            if (!credentials.isRevocationRecent()) {
+                policy.tick(term);
+            }
             return;
         }
         policy.recordFollowerLinks();

@@ -12,6 +12,7 @@ import java.net.SocketTimeoutException;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -38,15 +39,22 @@ final class PeerClient {
     private final Member peer;
     private final long incarnation;
     private final SSLContext sslContext;
+    private final Supplier<?> certificate;
     private final FailureDetector failureDetector;
     private final DiskWatchdog watchdog;
     private final ReentrantLock callLock = new ReentrantLock(true);
 
-    /** Guarded by callLock. */
+    // Guarded by callLock.
     private @Nullable PeerConnection connection;
+    private Object presentedCertificate;
+    private boolean isRenewalRequested;
 
     // Guarded by this.
     private Socket socket = new Socket();
+
+    /** Stays open until the peer has its replacement, since a follower would take its end for that of the leader. */
+    private Socket renewedSocket = new Socket();
+
     private @Nullable Call currentCall;
     private boolean closed;
 
@@ -57,11 +65,14 @@ final class PeerClient {
             Member peer,
             long incarnation,
             SSLContext sslContext,
+            Supplier<?> certificate,
             FailureDetector failureDetector,
             DiskWatchdog watchdog) {
         this.peer = peer;
         this.incarnation = incarnation;
         this.sslContext = sslContext;
+        this.certificate = certificate;
+        presentedCertificate = certificate.get();
         this.failureDetector = failureDetector;
         this.watchdog = watchdog;
     }
@@ -153,6 +164,7 @@ final class PeerClient {
         } finally {
             synchronized (this) {
                 currentCall = null;
+                PeerConnection.abort(renewedSocket);
             }
             callLock.unlock();
         }
@@ -172,9 +184,12 @@ final class PeerClient {
             PeerConnection.abort(socket);
             throw new IOException("this replica's disk is stalled");
         }
-        if (socket.isClosed()) {
+        if (socket.isClosed() || isRenewalRequested || !presentedCertificate.equals(certificate.get())) {
+            renewedSocket = socket;
             socket = new Socket();
             connection = null;
+            presentedCertificate = certificate.get();
+            isRenewalRequested = false;
         }
         currentCall = call;
         return socket;
@@ -197,7 +212,8 @@ final class PeerClient {
             }
             connection.write(type, body, this::recordProgress);
             Frame frame = connection.read(this::recordProgress);
-            while (frame.type() == FrameType.PROGRESS) {
+            while (frame.type() == FrameType.PROGRESS || frame.type() == FrameType.RENEW) {
+                isRenewalRequested |= frame.type() == FrameType.RENEW;
                 recordProgress();
                 frame = connection.read(this::recordProgress);
             }

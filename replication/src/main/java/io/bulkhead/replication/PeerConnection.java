@@ -35,7 +35,9 @@ final class PeerConnection {
         RECORD_STOP,
         CALL,
         /** Precedes the answer to a request that arrives slowly. The request may be waiting in buffers on the way. */
-        PROGRESS
+        PROGRESS,
+        /** Precedes an answer, and asks for a new connection, on which the server presents its new certificate. */
+        RENEW
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Frames are never compared, and a copy would cost a megabyte.

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -33,6 +34,7 @@ final class PeerServer {
 
     private final ServerSocket serverSocket;
     private final SSLContext sslContext;
+    private final Supplier<?> certificate;
     private final Set<String> peerIds;
     private final Executor executor;
 
@@ -42,6 +44,7 @@ final class PeerServer {
 
     PeerServer(ReplicaConfig config, Executor executor) throws IOException {
         this.sslContext = config.sslContext();
+        this.certificate = config.certificate();
         this.peerIds = config.peers().stream().map(Member::id).collect(Collectors.toUnmodifiableSet());
         this.executor = executor;
         serverSocket = new ServerSocket();
@@ -89,10 +92,11 @@ final class PeerServer {
 
     private void serve(Socket socket, PeerService service) {
         try (socket) {
+            Object presentedCertificate = certificate.get();
             PeerConnection connection = new PeerConnection(socket, sslContext, false, peerIds);
             register(connection.getPeerId(), socket);
             while (!socket.isClosed()) {
-                answer(connection, service);
+                answer(connection, presentedCertificate, service);
             }
         } catch (SSLPeerUnverifiedException | UnsupportedFormatException e) {
             LOGGER.warn("Rejected {}: {}", socket.getRemoteSocketAddress(), e.getMessage());
@@ -103,7 +107,8 @@ final class PeerServer {
         }
     }
 
-    private static void answer(PeerConnection connection, PeerService service) throws IOException {
+    private void answer(PeerConnection connection, Object presentedCertificate, PeerService service)
+            throws IOException {
         Frame request = connection.read(new PeerConnection.ProgressListener() {
             private long reportedNs = System.nanoTime();
 
@@ -121,6 +126,9 @@ final class PeerServer {
             reply = new Frame(FrameType.REPLY, service.handle(connection.getPeerId(), request));
         } catch (IOException | RuntimeException e) {
             reply = new Frame(FrameType.REFUSAL, e.toString().getBytes(UTF_8));
+        }
+        if (!presentedCertificate.equals(certificate.get())) {
+            connection.write(FrameType.RENEW, new byte[0]);
         }
         connection.write(reply.type(), reply.body());
     }

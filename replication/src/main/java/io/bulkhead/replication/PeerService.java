@@ -87,7 +87,7 @@ final class PeerService {
             case INSTALL_SNAPSHOT ->
                 installSnapshot(peerId, InstallSnapshotRequestProto.parseFrom(body))
                         .toByteArray();
-            case REPLY, REFUSAL, PROGRESS -> throw new ProtocolException(request.type() + " is not a request");
+            case REPLY, REFUSAL, PROGRESS, RENEW -> throw new ProtocolException(request.type() + " is not a request");
         };
     }
 

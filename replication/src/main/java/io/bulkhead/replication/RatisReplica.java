@@ -233,7 +233,7 @@ final class RatisReplica implements Replica {
     }
 
     private PeerClient createClient(Member peer) {
-        return new PeerClient(peer, incarnation, config.sslContext(), failureDetector, watchdog);
+        return new PeerClient(peer, incarnation, config.sslContext(), config.certificate(), failureDetector, watchdog);
     }
 
     /** Uses new connections: the state is final only because Raft's own are closed. */

@@ -3,6 +3,7 @@ package io.bulkhead.replication;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -14,6 +15,7 @@ import javax.net.ssl.SSLContext;
  * @param peers the other replicas of the group; only their certificates are admitted
  * @param directory where this replica alone keeps its log and snapshots; created if absent
  * @param sslContext holds this replica's key and certificate, and trusts the deployment's certificate authority
+ * @param certificate identifies what {@code sslContext} presents now; connections are renewed when it changes
  */
 public record ReplicaConfig(
         String groupId,
@@ -21,7 +23,8 @@ public record ReplicaConfig(
         InetSocketAddress listenAddress,
         List<Member> peers,
         Path directory,
-        SSLContext sslContext) {
+        SSLContext sslContext,
+        Supplier<?> certificate) {
     public ReplicaConfig {
         peers = List.copyOf(peers);
         if (peers.stream()

@@ -80,6 +80,23 @@ class ReplicaTest extends GroupFixture {
     }
 
     @Test
+    void newCertificateOfEitherSideRenewsAConnectionWithinTheTerm() throws Exception {
+        group.startAll();
+        TestReplica leader = group.awaitLeader();
+        TestReplica follower = group.getOthers(leader).get(0);
+        TestReplica.Term term = group.awaitTermAfter(0);
+
+        for (TestReplica rotated : List.of(leader, follower)) {
+            int connectionCount = group.countConnections(leader, follower);
+            group.rotateCertificate(rotated);
+            waitUntil(() -> group.countConnections(leader, follower) > connectionCount);
+            group.commitValues(20);
+        }
+
+        assertThat(leader.getTerm()).isSameAs(term);
+    }
+
+    @Test
     void singleReplicaKeepsItsWrites() throws Exception {
         group.close();
         group = new TestGroup(directory, 1, TestGroup.TUNING);
@@ -100,7 +117,8 @@ class ReplicaTest extends GroupFixture {
                         config.listenAddress(),
                         config.peers(),
                         config.directory(),
-                        config.sslContext()),
+                        config.sslContext(),
+                        config.certificate()),
                 TestGroup.TUNING);
 
         assertThatThrownBy(other::start).hasMessageContaining("is in use");
@@ -188,7 +206,8 @@ class ReplicaTest extends GroupFixture {
     private PeerClient createClient(SSLContext context, String expectedId) {
         Member server = new Member(expectedId, group.get(0).getConfig().listenAddress());
         FailureDetector detector = new FailureDetector(TestGroup.TUNING);
-        return new PeerClient(server, 1, context, detector, new DiskWatchdog(detector, TestGroup.TUNING));
+        return new PeerClient(
+                server, 1, context, () -> context, detector, new DiskWatchdog(detector, TestGroup.TUNING));
     }
 
     private PeerState requestState(SSLContext context, String expectedId) throws IOException {

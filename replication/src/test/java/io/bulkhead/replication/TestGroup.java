@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import org.awaitility.core.ConditionFactory;
 
 /** Replicas in this process, with real disks and TLS, and a proxy between each pair. */
@@ -31,6 +32,7 @@ final class TestGroup {
     private final PortAllocator ports = new PortAllocator();
     private final List<TestReplica> replicas = new ArrayList<>();
     private final Map<List<Integer>, TestLink> links = new HashMap<>();
+    private final Map<String, Integer> certificates = new ConcurrentHashMap<>();
     private final BitSet isolatedIndexes = new BitSet();
     private final Map<Long, String> committedValues = new TreeMap<>();
 
@@ -51,7 +53,13 @@ final class TestGroup {
             String id = "replica-" + i;
             replicas.add(new TestReplica(
                     new ReplicaConfig(
-                            "group", id, addresses.get(i), peers, directory.resolve(id), authority.createContext(id)),
+                            "group",
+                            id,
+                            addresses.get(i),
+                            peers,
+                            directory.resolve(id),
+                            authority.createContext(id),
+                            () -> certificates.getOrDefault(id, 0)),
                     tuning));
         }
     }
@@ -111,6 +119,16 @@ final class TestGroup {
     void setDelay(TestReplica client, TestReplica server, Duration delay) {
         Objects.requireNonNull(links.get(List.of(replicas.indexOf(client), replicas.indexOf(server))))
                 .setDelay(delay);
+    }
+
+    void rotateCertificate(TestReplica replica) {
+        certificates.merge(replica.getConfig().replicaId(), 1, Integer::sum);
+    }
+
+    /** Returns how many connections {@code client} has opened to {@code server}. */
+    int countConnections(TestReplica client, TestReplica server) {
+        return Objects.requireNonNull(links.get(List.of(replicas.indexOf(client), replicas.indexOf(server))))
+                .getConnectionCount();
     }
 
     /** Stops {@code replica} without a last message to its peers. */

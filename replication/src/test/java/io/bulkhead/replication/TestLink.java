@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /** A TCP proxy from one replica to another, which can stop passing bytes without closing anything. */
@@ -17,6 +18,7 @@ final class TestLink implements AutoCloseable {
     private final ServerSocket serverSocket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger connectionCount = new AtomicInteger();
     private volatile boolean blocked;
     private volatile Duration delay = Duration.ZERO;
 
@@ -45,6 +47,10 @@ final class TestLink implements AutoCloseable {
         this.blocked = blocked;
     }
 
+    int getConnectionCount() {
+        return connectionCount.get();
+    }
+
     void setDelay(Duration delay) {
         this.delay = delay;
     }
@@ -56,6 +62,7 @@ final class TestLink implements AutoCloseable {
     }
 
     private void connect(Socket client, InetSocketAddress target) {
+        connectionCount.incrementAndGet();
         sockets.add(client);
         try {
             Socket server = new Socket(target.getAddress(), target.getPort());

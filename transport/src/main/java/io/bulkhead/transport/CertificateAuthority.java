@@ -11,6 +11,7 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.CRLException;
+import java.security.cert.CertificateEncodingException;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -46,6 +47,11 @@ public final class CertificateAuthority {
     private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(2 * 365);
     private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
     private static final String ISSUED_DIRECTORY = "issued";
+
+    /** The certificate that each authority of this directory gave its successor, newest first. */
+    private static final String SUCCESSION_FILE = "succession.pem";
+
+    private static final int MAX_SUCCESSION_LENGTH = 4;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Path directory;
@@ -66,20 +72,19 @@ public final class CertificateAuthority {
         return create(directory, NETWORK_SUBJECT);
     }
 
-    /** Replaces any authority in {@code directory}. */
+    /**
+     * Replaces any authority in {@code directory}. That one first certifies its successor, so that a switch which still trusts
+     * it accepts the successor's certificates too.
+     */
     public static CertificateAuthority create(Path directory, X500Principal subject) throws IOException {
         KeyPair keyPair = SigningRequests.generateKeyPair();
-        byte[] encoded = startCertificate(
-                        subject,
-                        createSerialNumber(),
-                        subject,
-                        keyPair.getPublic(),
-                        keyPair.getPublic(),
-                        AUTHORITY_VALIDITY)
-                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
-                .build(SigningRequests.createSigner(keyPair.getPrivate()))
-                .getEncoded();
+        byte[] encoded = certifyAuthority(subject, keyPair.getPublic(), keyPair);
+        if (Files.exists(directory.resolve(PemFiles.AUTHORITY))) {
+            CertificateAuthority previous = new CertificateAuthority(directory);
+            KeyPair previousKeys = new KeyPair(previous.certificate.getPublicKey(), previous.key);
+            previous.writeChain(
+                    directory.resolve(SUCCESSION_FILE), certifyAuthority(subject, keyPair.getPublic(), previousKeys));
+        }
         PemFiles.write(
                 directory.resolve(PemFiles.KEY),
                 "PRIVATE KEY",
@@ -129,7 +134,7 @@ public final class CertificateAuthority {
     public void reissueCertificate(X509Certificate original, Path outputFile) throws IOException {
         var issued = startLeaf(original.getSerialNumber(), original.getSubjectX500Principal(), original.getPublicKey())
                 .build(SigningRequests.createSigner(key));
-        PemFiles.write(outputFile, "CERTIFICATE", issued.getEncoded());
+        writeChain(outputFile, issued.getEncoded());
     }
 
     /** Adds the issued certificates that match {@code selector} to the revocation list, and returns the new ones. */
@@ -167,6 +172,33 @@ public final class CertificateAuthority {
 
     public void copyCertificate(Path outputDirectory) throws IOException {
         copyFile(PemFiles.AUTHORITY, outputDirectory);
+    }
+
+    /** Writes {@code firstCertificate}, which this authority has issued, and the chain to the authorities before this one. */
+    private void writeChain(Path file, byte[] firstCertificate) throws IOException {
+        List<byte[]> chain = new ArrayList<>(List.of(firstCertificate));
+        Path successionFile = directory.resolve(SUCCESSION_FILE);
+        if (Files.exists(successionFile)) {
+            try {
+                for (X509Certificate link : PemFiles.readChain(successionFile)) {
+                    chain.add(link.getEncoded());
+                }
+            } catch (CertificateEncodingException e) {
+                throw new IOException("cannot encode a certificate of " + successionFile, e);
+            }
+        }
+        PemFiles.write(file, "CERTIFICATE", chain.subList(0, Math.min(chain.size(), 1 + MAX_SUCCESSION_LENGTH)));
+    }
+
+    /** The issuer has the subject's name, so the certificate does not count toward the path length of 0. */
+    private static byte[] certifyAuthority(X500Principal subject, PublicKey subjectKey, KeyPair issuerKeys)
+            throws IOException {
+        return startCertificate(
+                        subject, createSerialNumber(), subject, subjectKey, issuerKeys.getPublic(), AUTHORITY_VALIDITY)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
+                .build(SigningRequests.createSigner(issuerKeys.getPrivate()))
+                .getEncoded();
     }
 
     private X509v3CertificateBuilder startLeaf(BigInteger serialNumber, X500Principal subject, PublicKey publicKey)

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
 import java.security.Provider;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,10 @@ import org.slf4j.LoggerFactory;
 public final class Credentials implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
     private static final long RELOAD_INTERVAL_MS = 2_000;
+
+    /** Covers the reload of the other processes, and a switch's reconnection. */
+    private static final long REVOCATION_SETTLING_NS = TimeUnit.SECONDS.toNanos(4);
+
     private static final String[] PROTOCOLS = {"TLSv1.3", "TLSv1.2"};
     private static final ScheduledExecutorService RELOADER =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("credentials", true));
@@ -46,6 +51,7 @@ public final class Credentials implements AutoCloseable {
     private final OpenSessions sessions = new OpenSessions();
     private final Future<?> reloadTask;
     private volatile KeyMaterial material;
+    private volatile long settledNs = System.nanoTime();
     private List<FileTime> modificationTimes;
     private String lastFailure = "";
 
@@ -53,7 +59,7 @@ public final class Credentials implements AutoCloseable {
         this.directory = directory;
         this.modificationTimes = readModificationTimes(directory);
         this.material = KeyMaterial.read(directory);
-        this.keyManager = new CurrentKeyManager(this::getMaterial);
+        this.keyManager = new CurrentKeyManager(this::getMaterial, current -> List.of(current.certificate()));
         this.reloadTask = RELOADER.scheduleWithFixedDelay(
                 this::reloadIfModified, RELOAD_INTERVAL_MS, RELOAD_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
@@ -67,8 +73,17 @@ public final class Credentials implements AutoCloseable {
         return material.getIdentity();
     }
 
+    public X509Certificate getCertificate() {
+        return material.certificate();
+    }
+
     public Instant getExpiryTime() {
         return material.certificate().getNotAfter().toInstant();
+    }
+
+    /** Returns whether the revocation list is so new that peers may still be reconnecting because of it. */
+    public boolean isRevocationRecent() {
+        return System.nanoTime() - settledNs < 0;
     }
 
     public X509ExtendedKeyManager getKeyManager() {
@@ -88,11 +103,11 @@ public final class Credentials implements AutoCloseable {
     /** Returns whether the domain's own authority has certified this replica for its switches. */
     public boolean hasOpenFlowCertificate() {
         KeyMaterial current = material;
-        return !current.openFlowCertificate().equals(current.certificate());
+        return !current.openFlowChain().equals(List.of(current.certificate()));
     }
 
     public X509ExtendedKeyManager createOpenFlowKeyManager() {
-        return new CurrentKeyManager(() -> material.withOpenFlowCertificate());
+        return new CurrentKeyManager(this::getMaterial, KeyMaterial::openFlowChain);
     }
 
     /** Returns a BoringSSL context for mutual TLS with the switches of this replica's domain. */
@@ -155,6 +170,9 @@ public final class Credentials implements AutoCloseable {
             KeyMaterial reloaded = KeyMaterial.read(directory);
             if (!reloaded.getIdentity().equals(getIdentity())) {
                 throw new IOException("the certificate names " + reloaded.getIdentity() + ", not " + getIdentity());
+            }
+            if (!reloaded.revocations().equals(material.revocations())) {
+                settledNs = System.nanoTime() + REVOCATION_SETTLING_NS;
             }
             material = reloaded;
             modificationTimes = times;

@@ -5,8 +5,10 @@ import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
@@ -15,9 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** Presents the latest certificate. Its alias is its signature, so no handshake mixes two generations. */
 final class CurrentKeyManager extends X509ExtendedKeyManager {
     private final Supplier<KeyMaterial> currentMaterial;
+    private final Function<KeyMaterial, List<X509Certificate>> chainSelector;
     private final Map<String, KeyMaterial> materialByAlias = new ConcurrentHashMap<>();
 
-    CurrentKeyManager(Supplier<KeyMaterial> currentMaterial) {
+    CurrentKeyManager(
+            Supplier<KeyMaterial> currentMaterial, Function<KeyMaterial, List<X509Certificate>> chainSelector) {
+        this.chainSelector = chainSelector;
         this.currentMaterial = currentMaterial;
     }
 
@@ -27,7 +32,8 @@ final class CurrentKeyManager extends X509ExtendedKeyManager {
 
     private String chooseAlias() {
         KeyMaterial material = currentMaterial.get();
-        String alias = HexFormat.of().formatHex(material.certificate().getSignature());
+        String alias =
+                HexFormat.of().formatHex(chainSelector.apply(material).get(0).getSignature());
         materialByAlias.putIfAbsent(alias, material);
         return alias;
     }
@@ -35,7 +41,7 @@ final class CurrentKeyManager extends X509ExtendedKeyManager {
     @Override
     public X509Certificate @Nullable [] getCertificateChain(String alias) {
         KeyMaterial material = materialByAlias.get(alias);
-        return material == null ? null : new X509Certificate[] {material.certificate()};
+        return material == null ? null : chainSelector.apply(material).toArray(X509Certificate[]::new);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.netty.handler.ssl.ResumableX509ExtendedTrustManager;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
@@ -22,7 +23,7 @@ final class IdentityTrustManager extends X509ExtendedTrustManager implements Res
     }
 
     private void checkPeer(X509Certificate[] chain) throws CertificateException {
-        Identity peer = material.get().authenticate(chain[0]);
+        Identity peer = material.get().authenticate(List.of(chain));
         if (!isAllowed.test(peer)) {
             throw new CertificateException("peer " + peer + " is not allowed on this connection");
         }

@@ -19,13 +19,13 @@ import java.util.Set;
 /**
  * One consistent reading of a credentials directory.
  *
- * @param openFlowCertificate what switches are shown; {@code certificate} if the directory has no other
+ * @param openFlowChain what switches are shown; only {@code certificate} if the directory has no other
  */
 record KeyMaterial(
         X509Certificate authority,
         X509CRL revocations,
         X509Certificate certificate,
-        X509Certificate openFlowCertificate,
+        List<X509Certificate> openFlowChain,
         PrivateKey key) {
     static KeyMaterial read(Path directory) throws IOException {
         X509Certificate certificate = PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE));
@@ -34,7 +34,7 @@ record KeyMaterial(
                 PemFiles.readCertificate(directory.resolve(PemFiles.AUTHORITY)),
                 PemFiles.readRevocations(directory.resolve(PemFiles.REVOCATIONS)),
                 certificate,
-                Files.exists(openFlowFile) ? PemFiles.readCertificate(openFlowFile) : certificate,
+                Files.exists(openFlowFile) ? PemFiles.readChain(openFlowFile) : List.of(certificate),
                 PemFiles.readKey(directory.resolve(PemFiles.KEY)));
         try {
             // The authority that a switch trusts is not the one that issued its certificate and the revocation list.
@@ -42,7 +42,7 @@ record KeyMaterial(
                 material.revocations.verify(material.authority.getPublicKey());
                 certificate.verify(material.authority.getPublicKey());
             }
-            if (!material.openFlowCertificate.getPublicKey().equals(certificate.getPublicKey())) {
+            if (!material.openFlowChain.get(0).getPublicKey().equals(certificate.getPublicKey())) {
                 throw new CertificateException(
                         PemFiles.OPENFLOW_CERTIFICATE + " is not for the key of " + PemFiles.CERTIFICATE);
             }
@@ -62,12 +62,9 @@ record KeyMaterial(
         return revocations.getRevokedCertificate(peer.getSerialNumber()) != null;
     }
 
-    KeyMaterial withOpenFlowCertificate() {
-        return new KeyMaterial(authority, revocations, openFlowCertificate, openFlowCertificate, key);
-    }
-
-    /** Returns the identity of {@code peer} if the authority issued it, and it is neither expired nor revoked. */
-    Identity authenticate(X509Certificate peer) throws CertificateException {
+    /** Returns the identity of the holder of {@code chain} if the authority issued it, and it is neither expired nor revoked. */
+    Identity authenticate(List<X509Certificate> chain) throws CertificateException {
+        X509Certificate peer = chain.get(0);
         if (isRevoked(peer)) {
             throw new CertificateException("certificate " + peer.getSubjectX500Principal() + " is revoked");
         }
@@ -76,12 +73,20 @@ record KeyMaterial(
             // The JDK's own check rejects every peer once the list is old, and this list changes only on a revocation.
             parameters.setRevocationEnabled(false);
             CertPathValidator.getInstance("PKIX")
-                    .validate(CertificateFactory.getInstance("X.509").generateCertPath(List.of(peer)), parameters);
+                    .validate(CertificateFactory.getInstance("X.509").generateCertPath(selectPath(chain)), parameters);
             return Identity.fromSubject(peer.getSubjectX500Principal());
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new CertificateException(
                     "certificate " + peer.getSubjectX500Principal() + " is invalid: " + e.getMessage(), e);
         }
+    }
+
+    /** A switch may trust an earlier OpenFlow authority, which has certified its successor. No other authority has. */
+    private List<X509Certificate> selectPath(List<X509Certificate> chain) {
+        int authorityIndex =
+                chain.stream().map(X509Certificate::getPublicKey).toList().indexOf(authority.getPublicKey());
+        return chain.subList(
+                0, getIdentity().role() != Role.SWITCH ? 1 : authorityIndex > 0 ? authorityIndex : chain.size());
     }
 
     /** Detects a rotation that has replaced only one of the key and the certificate so far. */

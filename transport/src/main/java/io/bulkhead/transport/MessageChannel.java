@@ -13,7 +13,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.flow.FlowControlHandler;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -37,7 +36,6 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
         implements Connection<O>, ControlLink {
     private static final Logger LOG = LoggerFactory.getLogger(MessageChannel.class);
     private static final int LENGTH_BYTES = 4;
-    private static final long HANDSHAKE_TIMEOUT_MS = 20_000;
     /** A handshake, and the session that follows it, cost about as much as this many messages. */
     private static final int CONNECTION_CHARGE = 200;
 
@@ -52,7 +50,7 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
     private static final ByteString PING = ByteString.copyFrom(new byte[1]);
 
     private final Channel channel;
-    private final SslHandler tls;
+    private final TlsRenewal tls;
     private final MessageProtocol<I, O> protocol;
     private final BiFunction<Identity, MessageChannel<I, O>, RateLimiter> admission;
     private final DeliveryQueue deliveries;
@@ -72,7 +70,7 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
 
     private MessageChannel(
             Channel channel,
-            SslHandler tls,
+            TlsRenewal tls,
             MessageProtocol<I, O> protocol,
             BiFunction<Identity, MessageChannel<I, O>, RateLimiter> admission) {
         this.channel = channel;
@@ -87,19 +85,18 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
     /** @param admission runs after the handshake, and returns the allowance of the peer */
     static <I extends Message, O extends MessageLite> void install(
             Channel channel,
-            SslHandler tls,
+            TlsRenewal tls,
             MessageProtocol<I, O> protocol,
             BiFunction<Identity, MessageChannel<I, O>, RateLimiter> admission) {
-        tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
-        tls.setCloseNotifyFlushTimeoutMillis(100);
         channel.config().setWriteBufferWaterMark(WATER_MARK).setAllocator(RecyclingAllocator.INSTANCE);
 
         MessageChannel<I, O> handler = new MessageChannel<>(channel, tls, protocol, admission);
         channel.pipeline()
                 .addLast(
-                        tls,
+                        tls.getHandler(),
                         handler.heartbeats,
                         new FrameDecoder(protocol.limits().maxMessageBytes()),
+                        tls,
                         new FlowControlHandler(),
                         handler);
     }
@@ -156,7 +153,11 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLPeerUnverifiedException {
         if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-            Identity identity = Identity.fromPeer(tls.engine().getSession());
+            Identity identity = Identity.fromPeer(tls.getHandler().engine().getSession());
+            if (rateLimiter != null) {
+                acceptRenewal(identity, rateLimiter);
+                return;
+            }
             peer = identity;
             updateHeartbeatInterval();
             rateLimiter = admission.apply(identity, this);
@@ -200,6 +201,14 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
     public String toString() {
         Identity identity = peer;
         return identity == null ? String.valueOf(channel.remoteAddress()) : identity.name();
+    }
+
+    private void acceptRenewal(Identity identity, RateLimiter limiter) {
+        if (!identity.equals(peer)) {
+            close("its new certificate names " + identity);
+        }
+        throttle(limiter.charge(CONNECTION_CHARGE, 1));
+        updateAutoRead();
     }
 
     private void writeMessages() {

@@ -9,7 +9,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -31,7 +30,7 @@ public final class MessageClient implements AutoCloseable {
 
     <I extends Message, O extends MessageLite> MessageClient(
             EventLoop eventLoop,
-            Function<Channel, SslHandler> tlsFactory,
+            Function<Channel, TlsRenewal> tlsFactory,
             Address address,
             MessageProtocol<I, O> protocol) {
         this.eventLoop = eventLoop;

@@ -39,7 +39,7 @@ public final class MessageServer implements AutoCloseable {
 
     <I extends Message, O extends MessageLite> MessageServer(
             EventLoopGroup group,
-            Function<Channel, SslHandler> tlsFactory,
+            Function<Channel, TlsRenewal> tlsFactory,
             Address address,
             MessageProtocol<I, O> protocol)
             throws IOException {
@@ -52,9 +52,9 @@ public final class MessageServer implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         channels.add(channel);
-                        SslHandler tls = tlsFactory.apply(channel);
+                        TlsRenewal tls = tlsFactory.apply(channel);
                         MessageChannel.install(channel, tls, protocol, MessageServer.this::admit);
-                        limitHandshakes(channel, tls);
+                        limitHandshakes(channel, tls.getHandler());
                     }
                 })
                 .bind(address.toSocketAddress())

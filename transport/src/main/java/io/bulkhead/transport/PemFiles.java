@@ -8,11 +8,13 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
 
 /** The files of a credentials directory. Reading uses only the JDK, so that servers never load Bouncy Castle. */
 public final class PemFiles {
@@ -22,7 +24,7 @@ public final class PemFiles {
     /** A key whose signing request is outstanding. */
     public static final String NEXT_KEY = "next-key.pem";
 
-    /** In a domain's replica: the certificate of its key from the domain's OpenFlow authority. */
+    /** In a domain's replica: the certificate of its key from the domain's OpenFlow authority, and its chain to the earlier ones. */
     public static final String OPENFLOW_CERTIFICATE = "openflow-cert.pem";
 
     public static final String REVOCATIONS = "crl.pem";
@@ -30,8 +32,18 @@ public final class PemFiles {
     private PemFiles() {}
 
     public static X509Certificate readCertificate(Path file) throws IOException {
+        return readChain(file).get(0);
+    }
+
+    static List<X509Certificate> readChain(Path file) throws IOException {
         try (InputStream input = Files.newInputStream(file)) {
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+            List<X509Certificate> chain = CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+                    .map(X509Certificate.class::cast)
+                    .toList();
+            if (chain.isEmpty()) {
+                throw new CertificateException("it is empty");
+            }
+            return chain;
         } catch (GeneralSecurityException e) {
             throw new IOException(file + " is not a certificate: " + e.getMessage(), e);
         }
@@ -57,8 +69,15 @@ public final class PemFiles {
     }
 
     static void write(Path file, String type, byte[] der) throws IOException {
-        String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
-        String pem = "-----BEGIN " + type + "-----\n" + body + "\n-----END " + type + "-----\n";
-        PrivateFiles.write(file, pem.getBytes(StandardCharsets.US_ASCII));
+        write(file, type, List.of(der));
+    }
+
+    static void write(Path file, String type, List<byte[]> objects) throws IOException {
+        StringBuilder pem = new StringBuilder();
+        for (byte[] der : objects) {
+            String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
+            pem.append("-----BEGIN " + type + "-----\n" + body + "\n-----END " + type + "-----\n");
+        }
+        PrivateFiles.write(file, pem.toString().getBytes(StandardCharsets.US_ASCII));
     }
 }

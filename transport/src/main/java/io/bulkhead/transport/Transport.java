@@ -12,6 +12,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,10 +23,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The I/O threads of a process, and the message servers and clients that run on them. */
 public final class Transport implements AutoCloseable {
+    private static final long RENEWAL_CHECK_INTERVAL_MS = 500;
+
     private final Credentials credentials;
     private final EventLoopGroup group;
     private final ChannelGroup messageChannels;
@@ -42,6 +46,7 @@ public final class Transport implements AutoCloseable {
         this.group = new MultiThreadIoEventLoopGroup(
                 ioThreadCount, new DefaultThreadFactory(threadName, true), Sockets.PLATFORM.ioHandlerFactory());
         messageChannels = new DefaultChannelGroup(group.next());
+        repeat(RENEWAL_CHECK_INTERVAL_MS, this::renewSessions);
     }
 
     /** Returns a bootstrap with which the server of another protocol shares the I/O threads. */
@@ -57,10 +62,7 @@ public final class Transport implements AutoCloseable {
         SslContext context = credentials.createServerContext(protocol.isAllowed());
         return new MessageServer(
                 group,
-                channel -> {
-                    messageChannels.add(channel);
-                    return context.newHandler(channel.alloc(), handshakeExecutor);
-                },
+                channel -> addChannel(channel, opened -> context.newHandler(opened.alloc(), handshakeExecutor)),
                 address,
                 protocol);
     }
@@ -71,10 +73,7 @@ public final class Transport implements AutoCloseable {
         SslContext context = credentials.createClientContext(protocol.isAllowed());
         return new MessageClient(
                 group.next(),
-                channel -> {
-                    messageChannels.add(channel);
-                    return context.newHandler(channel.alloc());
-                },
+                channel -> addChannel(channel, opened -> context.newHandler(opened.alloc())),
                 address,
                 protocol);
     }
@@ -120,5 +119,19 @@ public final class Transport implements AutoCloseable {
     public void close() {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         handshakeExecutor.shutdownNow();
+    }
+
+    private TlsRenewal addChannel(Channel channel, Function<Channel, SslHandler> tlsFactory) {
+        messageChannels.add(channel);
+        return new TlsRenewal(channel, credentials, tlsFactory);
+    }
+
+    private void renewSessions() {
+        for (Channel channel : messageChannels) {
+            TlsRenewal renewal = channel.pipeline().get(TlsRenewal.class);
+            if (renewal != null && renewal.isOutdated()) {
+                channel.eventLoop().execute(renewal::startRenewal);
+            }
+        }
     }
 }

@@ -17,10 +17,13 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class CredentialsTest {
     private static final Duration SEVERAL_RETRIES = Duration.ofSeconds(1);
@@ -117,6 +120,47 @@ final class CredentialsTest {
         connection.send(StringValue.of("report"));
 
         await().until(() -> network.server.messages.contains("report"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void connectionSurvivesTheRevocationOfSupersededCertificates(boolean rotatesClient, boolean rotatesServer)
+            throws Exception {
+        RecordingListener client = network.connect(CHILD);
+        Connection<StringValue> clientEnd = client.awaitConnection();
+        Connection<StringValue> serverEnd = network.server.awaitConnection();
+        List<X509Certificate> superseded = new ArrayList<>();
+        for (Identity identity : List.of(CHILD, PARENT)) {
+            if (identity.equals(CHILD) ? rotatesClient : rotatesServer) {
+                superseded.add(
+                        PemFiles.readCertificate(network.getDirectory(identity).resolve(PemFiles.CERTIFICATE)));
+                network.authority.issueCredentials(identity, List.of(), network.getDirectory(identity));
+            }
+        }
+        List<String> sent = new ArrayList<>();
+
+        exchangeMessages(List.of(clientEnd, serverEnd), sent, Duration.ofSeconds(5));
+        network.authority.revokeCertificates(superseded::contains);
+        network.authority.copyRevocations(network.getDirectory(CHILD));
+        network.authority.copyRevocations(network.getDirectory(PARENT));
+        exchangeMessages(List.of(clientEnd, serverEnd), sent, Duration.ofSeconds(3));
+
+        assertThat(network.server.openConnections).containsExactly(serverEnd);
+        await().until(() -> List.copyOf(client.messages).equals(sent)
+                && List.copyOf(network.server.messages).equals(sent));
+        network.authority.revokeCertificates(
+                issued -> issued.getSubjectX500Principal().equals(CHILD.toSubject()));
+        network.authority.copyRevocations(network.getDirectory(PARENT));
+        await().until(network.server.openConnections::isEmpty);
+    }
+
+    private static void exchangeMessages(List<Connection<StringValue>> ends, List<String> sent, Duration duration)
+            throws InterruptedException {
+        for (long endNs = System.nanoTime() + duration.toNanos(); System.nanoTime() - endNs < 0; Thread.sleep(2)) {
+            String message = "message " + sent.size();
+            sent.add(message);
+            ends.forEach(end -> end.send(StringValue.of(message)));
+        }
     }
 
     @Test

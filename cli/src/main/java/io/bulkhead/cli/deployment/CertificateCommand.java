@@ -4,9 +4,11 @@ import io.bulkhead.deployment.Certificates;
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.OpenFlowAuthority;
 import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,7 +55,8 @@ public final class CertificateCommand {
             description = "Issues new keys and certificates. An external domain gets signing requests.")
     void rotateCertificates(
             @Mixin DeploymentOption deployment,
-            @Parameters(paramLabel = "PROCESS", arity = "0..*", description = "Default: all.") @Nullable
+            @Parameters(paramLabel = "PROCESS", arity = "0..*", description = "Default: all that are not revoked.")
+                    @Nullable
                     List<String> names)
             throws IOException {
         Certificates certificates = deployment.openCertificates();
@@ -65,7 +68,11 @@ public final class CertificateCommand {
             }
         }
         for (String process : processes) {
-            getOutput().println("Wrote " + certificates.rotate(process));
+            if (names == null && certificates.isRevoked(process)) {
+                getOutput().println("Skipped " + process + ", which is revoked. Name it to issue a certificate again.");
+            } else {
+                getOutput().println("Wrote " + certificates.rotate(process));
+            }
         }
     }
 
@@ -79,10 +86,7 @@ public final class CertificateCommand {
         if (revoked.isEmpty()) {
             throw new IllegalArgumentException("no valid certificate belongs to a process or group '" + name + "'");
         }
-        printRevoked(revoked);
-        certificates
-                .listAffectedAuthorities(revoked)
-                .forEach(authority -> getOutput().println(authority.describeInstallation()));
+        printRevoked(certificates, revoked);
     }
 
     @Command(
@@ -114,7 +118,15 @@ public final class CertificateCommand {
 
     @Command(name = "revoke-superseded", description = "Revokes each certificate whose process has a newer one.")
     void revokeSuperseded(@Mixin DeploymentOption deployment) throws IOException {
-        printRevoked(deployment.openCertificates().revokeSuperseded());
+        Certificates certificates = deployment.openCertificates();
+        List<Identity> revoked = certificates.revokeSuperseded();
+        printRevoked(certificates, revoked);
+        revoked.stream()
+                .filter(identity -> identity.role() == Role.SWITCH)
+                .distinct()
+                .forEach(identity -> getOutput()
+                        .println("Before crl.pem, copy " + identity.name()
+                                + "/tls/key.pem to its switches again, so that they load their new certificate."));
     }
 
     @Command(name = "sign", description = "Signs the requests of an external domain.")
@@ -147,15 +159,25 @@ public final class CertificateCommand {
             @Mixin DeploymentOption deployment,
             @Parameters(paramLabel = "SIGNED", description = "The output of 'certificate sign'.") Path signedDirectory)
             throws IOException {
-        deployment
-                .openCertificates()
-                .install(signedDirectory)
-                .forEach(process -> getOutput().println("Installed " + process));
+        Certificates certificates = deployment.openCertificates();
+        List<Identity> installed = new ArrayList<>();
+        for (String process : certificates.install(signedDirectory)) {
+            getOutput().println("Installed " + process);
+            installed.add(certificates.readIdentity(process));
+        }
+        printAuthorities(certificates, installed);
     }
 
-    private void printRevoked(List<Identity> revoked) {
+    private void printRevoked(Certificates certificates, List<Identity> revoked) {
         revoked.forEach(identity -> getOutput().println("Revoked " + identity));
         getOutput().println("Copy authority/crl.pem into the tls directory of each process that runs elsewhere.");
+        printAuthorities(certificates, revoked);
+    }
+
+    private void printAuthorities(Certificates certificates, List<Identity> identities) {
+        certificates
+                .listAffectedAuthorities(identities)
+                .forEach(authority -> getOutput().println(authority.describeInstallation()));
     }
 
     private PrintWriter getOutput() {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.bulkhead.deployment.Certificates;
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.OpenFlowAuthority;
+import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.deployment.SwitchesConfig;
 import io.bulkhead.lab.cluster.LabDirectory;
@@ -20,6 +21,7 @@ import io.bulkhead.transport.Address;
 import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.PemFiles;
 import io.bulkhead.transport.PortAllocator;
+import io.bulkhead.transport.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -32,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -99,6 +102,33 @@ class OvsAuthorityIT {
     }
 
     @Test
+    void acceptsTheNewKeysAtOnceAndASupersededKeyOnlyUntilItHasTheNewAuthority() throws Exception {
+        Path replica = deployment.getProcess("controller-west-1").getCredentialsDirectory();
+        Path stolen = Files.createDirectories(directory.resolve("stolen/tls"));
+        try (Stream<Path> files = Files.list(replica)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, stolen.resolve(file.getFileName()));
+            }
+        }
+        Path authorityFile =
+                deployment.getProcess("switches-west").getCredentialsDirectory().resolve(PemFiles.AUTHORITY);
+        byte[] previousAuthority = Files.readAllBytes(authorityFile);
+        Certificates certificates = new Certificates(deployment);
+
+        certificates.rotate("controller-west-1");
+        certificates.revokeSuperseded();
+        skipPendingConnection();
+        assertThat(isAccepted(new ProcessDirectory(stolen.resolveSibling("")))).isFalse();
+        assertThat(isAccepted("controller-west-1")).isTrue();
+
+        new OpenFlowAuthority(deployment, "west").replaceAuthority();
+        PrivateFiles.write(authorityFile, previousAuthority);
+        skipPendingConnection();
+        assertThat(isAccepted(new ProcessDirectory(stolen.resolveSibling("")))).isTrue();
+        assertThat(isAccepted("controller-west-1")).isTrue();
+    }
+
+    @Test
     void migrationEndsTheTrustInOtherDomainsWithoutARestart() throws Exception {
         removeOpenFlowAuthority(deployment, "west");
         removeOpenFlowAuthority(deployment, "carrier");
@@ -134,7 +164,11 @@ class OvsAuthorityIT {
 
     /** Returns whether the switch sends its OpenFlow hello to a controller with the credentials of {@code process}. */
     private boolean isAccepted(String process) throws IOException, GeneralSecurityException {
-        try (Credentials credentials = deployment.getProcess(process).loadCredentials()) {
+        return isAccepted(deployment.getProcess(process));
+    }
+
+    private boolean isAccepted(ProcessDirectory process) throws IOException, GeneralSecurityException {
+        try (Credentials credentials = process.loadCredentials()) {
             SSLContext context = SSLContext.getInstance("TLS");
             context.init(new KeyManager[] {credentials.createOpenFlowKeyManager()}, null, null);
             // The switch may have abandoned a connection that has waited.
