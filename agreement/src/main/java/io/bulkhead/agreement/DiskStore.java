@@ -255,11 +255,13 @@ public final class DiskStore implements Closeable {
     }
 
     /** A file without its checksum is corrupt, and is rewritten. The segments then show their own condition. */
-    private void checkIdentity(String expected) throws IOException {
+    private void checkIdentity(String identity) throws IOException {
+        String expected = "format=" + SegmentFile.FORMAT_VERSION + " " + identity;
         Path file = root.resolve(IDENTITY_FILE);
         String actual = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
         String description = actual.lines().findFirst().orElse("");
-        if (!actual.equals(addChecksum(description))) {
+        // Releases 0.2.0 and 0.3.0 wrote no version, and refuse the directory once it has one.
+        if (!actual.equals(addChecksum(description)) || description.equals(identity)) {
             writeAtomically(file, ByteBuffer.wrap(addChecksum(expected).getBytes(UTF_8)));
         } else if (!description.equals(expected)) {
             throw new IOException("directory " + root + " holds \"" + description + "\", not \"" + expected + "\"");

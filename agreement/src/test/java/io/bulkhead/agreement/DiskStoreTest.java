@@ -11,6 +11,7 @@ import io.bulkhead.replication.Write;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -87,18 +88,34 @@ class DiskStoreTest {
     void refusesAnotherFormatVersionAndKeepsTheData() throws IOException {
         writeEntries(1, 10);
         CRC32C checksum = new CRC32C();
-        checksum.update(3);
+        checksum.update(4);
         Path segment = listSegments().get(0);
         Files.write(
                 segment,
                 ByteBuffer.allocate(9)
                         .putInt(1)
-                        .put((byte) 3)
+                        .put((byte) 4)
                         .putInt((int) checksum.getValue())
                         .array());
 
-        assertThatThrownBy(this::readContents).hasMessageContaining("format version 3");
+        assertThatThrownBy(this::readContents).hasMessageContaining("format version 4");
         assertThat(segment).exists();
+    }
+
+    /** Releases 0.2.0 and 0.3.0 accept only an identity without a version, and frames up to version 2. */
+    @Test
+    void marksTheDirectoryOfAnEarlierReleaseWithItsVersion() throws IOException {
+        CRC32C checksum = new CRC32C();
+        checksum.update(IDENTITY.getBytes(StandardCharsets.UTF_8));
+        Path identity = Files.writeString(
+                Files.createDirectories(directory).resolve("identity"),
+                IDENTITY + "\n" + Long.toHexString(checksum.getValue()) + "\n");
+
+        writeEntries(1, 10);
+
+        assertThat(identity).content().startsWith("format=3 " + IDENTITY);
+        assertThat(Files.readAllBytes(listSegments().get(0))[Integer.BYTES]).isEqualTo((byte) 3);
+        assertThat(readContents().entries()).hasSize(1);
     }
 
     @Test
