@@ -70,6 +70,11 @@ public final class Shortage {
         return IntSets.findMatch(domains, predicate);
     }
 
+    /** Returns whether it has a direction of the boundary link {@code link}. */
+    public boolean hasLink(int link) {
+        return IntSets.findMatch(directedLinks, directedLink -> directedLink >> 1 == link) >= 0;
+    }
+
     /** Returns one of its directed links that has room in {@code residualsKbps}, or -1. */
     public int findRelievedLink(long[] residualsKbps) {
         return requests == null

@@ -8,6 +8,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.Element;
 import io.bulkhead.simulator.OperationsClient.Target;
 import io.bulkhead.simulator.cluster.DomainWrapper;
@@ -94,6 +95,33 @@ class PinnedFlowTest {
                         .reoptimizeFlows(flow.getId())
                         .getMovedCount())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void pathFromBeforeAJoinDoesNotLetMembersShareALink() {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> switches = builder.addDomain("a", 2);
+        List<String> links = Stream.of(100, 200)
+                .map(latencyUs ->
+                        builder.addLink(switches.get(0), switches.get(1), latencyUs, TestNetworks.WIDE_KBPS, List.of()))
+                .toList();
+        Simulation simulation = Simulation.start(new Scheduler(1, null), builder.build(), DomainWrapper.NONE);
+        FlowSpec.Builder flow = TestNetworks.createFlow(1, 1_000).toBuilder()
+                .setDestination(NetworkBuilder.getEndpointId("a", 1))
+                .setPinned(true);
+        TestNetworks.installFlow(
+                simulation, flow.clone().setDiversityGroup("pair").build());
+        TestNetworks.installFlow(simulation, flow.setId("flow-2").setPort(2).build());
+        TestNetworks.installFlow(
+                simulation, flow.setPinned(false).setDiversityGroup("pair").build());
+
+        links.forEach(link -> simulation.fabric().setLinkCut(link, true, 0));
+        simulation.scheduler().runFor(2_500 * MILLISECOND_NS);
+        simulation.fabric().setLinkCut(links.get(0), false, 0);
+        simulation.scheduler().runFor(10 * SECOND_NS);
+
+        assertThat(Stream.of("flow-1", "flow-2").map(simulation.getOperator()::findState))
+                .containsExactlyInAnyOrder(FlowState.INSTALLED, FlowState.REFUSED);
     }
 
     private static void assertRestored(Simulation simulation, List<FlowSpec> flows, boolean changesLeaders) {

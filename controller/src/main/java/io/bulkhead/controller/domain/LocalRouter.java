@@ -77,7 +77,7 @@ final class LocalRouter {
             return;
         }
         queue.addRefusedFlow(flow, placement.capacityLimited());
-        if (flow.refusal == null || flow.refusal.getReason() != refusal.getReason()) {
+        if (!Objects.equals(refusal, flow.refusal)) {
             flow.refusal = refusal;
             flows.markDirty(flow);
         }

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.routing.Shortage;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 final class RoutingQueue {
     private static final int PRIORITY_COUNT = 8;
 
-    /** Flows that have lost every path, then all others; each class from the highest priority down. */
+    /** As at the parent: each class has twice the bandwidth of the one before, and the last has 32 Mbit/s and more. */
+    private static final int BANDWIDTH_CLASS_COUNT = 16;
+
+    /** Flows that have lost every path, then all others; each from the highest priority down, and the narrowest repair first. */
     private final List<ObjectLinkedOpenHashSet<IngressFlow>> queues = new ArrayList<>();
 
     private final ObjectLinkedOpenHashSet<IngressFlow> refusedFlows = new ObjectLinkedOpenHashSet<>();
@@ -18,7 +22,7 @@ final class RoutingQueue {
     private int queuedCount;
 
     RoutingQueue() {
-        for (int index = 0; index < 2 * PRIORITY_COUNT; index++) {
+        for (int index = 0; index < 2 * PRIORITY_COUNT * BANDWIDTH_CLASS_COUNT; index++) {
             queues.add(new ObjectLinkedOpenHashSet<>());
         }
     }
@@ -37,7 +41,11 @@ final class RoutingQueue {
         capacityLimitedFlows.remove(flow);
         if (flow.needsLocalRouting()) {
             int priority = Math.max(0, Math.min(flow.getSpec().getPriority(), PRIORITY_COUNT - 1));
-            flow.queueIndex = (flow.isDisconnected() ? 0 : PRIORITY_COUNT) + PRIORITY_COUNT - 1 - priority;
+            int rank = (flow.isDisconnected() ? 0 : PRIORITY_COUNT) + PRIORITY_COUNT - 1 - priority;
+            int bandwidthClass = flow.pathsRevision == flow.request.getRevision()
+                    ? Shortage.getBandwidthClass(flow.getSpec().getBandwidthKbps())
+                    : 0;
+            flow.queueIndex = rank * BANDWIDTH_CLASS_COUNT + Math.min(bandwidthClass, BANDWIDTH_CLASS_COUNT - 1);
             queues.get(flow.queueIndex).add(flow);
             queuedCount++;
         }

@@ -8,6 +8,7 @@ import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.PlanEntryRecord;
 import io.bulkhead.protocol.PlannedIngress;
 import io.bulkhead.protocol.PlannedPath;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,14 @@ final class Entry {
         STALE,
         REMOVED
     }
+
+    /** Flows with no survivor first, and then by priority. */
+    static final Comparator<Entry> BY_PRIORITY = Comparator.comparingInt(
+                    (Entry entry) -> entry.oldPaths.size() - entry.brokenPaths.size())
+            .thenComparingInt(entry -> -entry.flow.getPriority());
+
+    /** The order of repairs after a real cut. */
+    static final Comparator<Entry> BY_URGENCY = BY_PRIORITY.thenComparingInt(entry -> entry.bandwidthKbps);
 
     final Plan plan;
     final int slot;

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -225,16 +226,16 @@ final class Plan {
         }
     }
 
-    /** Invalidates matching entries until they have freed {@code excessKbps}. The last slots have the lowest priorities. */
+    /** Invalidates matching entries, the least urgent first, until they have freed {@code excessKbps}. */
     void freeCapacity(long excessKbps, IntPredicate usesCapacity) {
         long remainingKbps = excessKbps;
-        for (int slot = entries.committableSlots.length() - 1;
-                slot >= 0 && remainingKbps > 0;
-                slot = entries.committableSlots.previousSetBit(slot - 1)) {
-            if (usesCapacity.test(slot)) {
-                remainingKbps -= entries.bandwidthsKbps.getInt(slot);
-                invalidateEntry(entries.getEntry(slot));
-            }
+        PriorityQueue<Entry> candidates = new PriorityQueue<>(
+                Entry.BY_URGENCY.thenComparingInt(entry -> entry.slot).reversed());
+        entries.committableSlots.stream().filter(usesCapacity).forEach(slot -> candidates.add(entries.getEntry(slot)));
+        while (remainingKbps > 0 && !candidates.isEmpty()) {
+            Entry entry = candidates.remove();
+            remainingKbps -= entry.isLive() ? entry.bandwidthKbps : 0;
+            invalidateEntry(entry);
         }
     }
 

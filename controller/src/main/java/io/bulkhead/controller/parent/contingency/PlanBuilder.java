@@ -23,8 +23,8 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -45,12 +45,6 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
 
     private static final int MIN_BULK_FLOW_COUNT = 128;
 
-    /** Flows with no survivor first, and then by priority and bandwidth, as after a real cut. */
-    private static final Comparator<Entry> BY_URGENCY = Comparator.comparingInt(
-                    (Entry entry) -> entry.oldPaths.size() - entry.brokenPaths.size())
-            .thenComparingInt(entry -> -entry.flow.getPriority())
-            .thenComparingInt(entry -> entry.bandwidthKbps);
-
     static final class EntryAttempt extends Attempt {
         final Entry entry;
 
@@ -59,11 +53,16 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
 
         boolean isSinglePath;
         boolean hasEnded;
+
+        /** The queue that its entry came from. */
+        final Queue<Entry> queue;
+
         RelatedPaths relatedPaths = RelatedPaths.NONE;
 
-        EntryAttempt(Entry entry, long holdKey) {
+        EntryAttempt(Entry entry, Queue<Entry> queue, long holdKey) {
             super(holdKey, entry.flow.getReverse() == null ? 0 : REVERSE_KEY_BIT | holdKey, entry.bandwidthKbps);
             this.entry = entry;
+            this.queue = queue;
             planId = entry.plan.id;
             staysInterior = entry.flow.isLocal();
         }
@@ -118,6 +117,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     /** The entries of flows that have changed since, or whose earlier entries were invalidated. */
     private final ArrayDeque<Entry> changedEntries = new ArrayDeque<>();
 
+    private final Preemptions preemptions;
     private final Set<EntryAttempt> attempts = new ObjectLinkedOpenHashSet<>();
     private final DelayQueue<Entry> installingEntries = new DelayQueue<>(INSTALL_DELAY_NS);
 
@@ -147,6 +147,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         this.parent = parent;
         this.commits = commits;
         this.plan = plan;
+        preemptions = new Preemptions(plan);
         createdNs = parent.getTimeNs();
         countedSinceNs = createdNs;
         negotiator = new Negotiator<>(parent, plan.overlay.ledger, this);
@@ -200,7 +201,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         if (scan.visitFlows(maxScanCount, this::addFlow)) {
             scan = null;
             isPopulated = true;
-            changedEntries.stream().sorted(BY_URGENCY).forEach(initialEntries::add);
+            changedEntries.stream().sorted(Entry.BY_URGENCY).forEach(initialEntries::add);
             changedEntries.clear();
         }
         return true;
@@ -210,7 +211,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         boolean isEligible =
                 isTrial ? !flow.getPaths().isEmpty() && !flow.isDeleteRequested() : Entry.isPlannable(flow);
         Entry entry = (isPopulated || scan != null) && isEligible ? plan.addEntry(flow) : null;
-        if (entry != null && (!isTrial || needsTrialNegotiation(entry))) {
+        if (entry != null && (isTrial ? needsTrialNegotiation(entry) : !preemptions.deferIfEvicted(entry))) {
             changedEntries.add(entry);
         }
     }
@@ -234,7 +235,17 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     }
 
     int startChangeAttempts(int maxCount, long nowNs) {
-        return isPopulated ? startAttempts(changedEntries, maxCount, nowNs) : 0;
+        if (!isPopulated) {
+            return 0;
+        }
+        ArrayDeque<Entry> preempting = preemptions.preemptingEntries;
+        if (preemptions.hasEvicted()
+                && preempting.isEmpty()
+                && attempts.stream().noneMatch(attempt -> attempt.queue == preempting)) {
+            preemptions.resumeEvicted(changedEntries);
+        }
+        int count = startAttempts(preempting, maxCount, nowNs);
+        return count + startAttempts(changedEntries, maxCount - count, nowNs);
     }
 
     /** Returns the number of negotiations that it has started. */
@@ -251,8 +262,8 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
                     || attemptCounts.addTo(entry.flow.key, 1) >= MAX_ATTEMPTS_PER_FLOW) {
                 postponedEntries.add(entry, nowNs);
             } else if (entry.isLive()) {
-                EntryAttempt attempt =
-                        new EntryAttempt(entry, HOLD_KEY_BIT | parent.counters().issueKey());
+                EntryAttempt attempt = new EntryAttempt(
+                        entry, queue, HOLD_KEY_BIT | parent.counters().issueKey());
                 attempts.add(attempt);
                 beginNegotiation(attempt, nowNs);
                 count++;
@@ -338,6 +349,11 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
             return;
         } else if (!isTrial && refused.refusal().getReason() == RefusalReason.SEARCH_LIMIT) {
             // It proves nothing, so the flow is negotiated after the failure.
+            endAttempt(attempt);
+        } else if (!isTrial
+                && refused.capacityLimited()
+                && preemptions.evictFor(entry, attempt.queue == initialEntries, refused.shortage())) {
+            entry.refusal = null;
             endAttempt(attempt);
         } else if (attempt.isSinglePath) {
             completeEntry(attempt, List.of(), List.of(), nowNs);

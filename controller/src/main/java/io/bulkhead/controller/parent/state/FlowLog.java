@@ -75,7 +75,7 @@ public final class FlowLog {
         flow.cause = cause;
     }
 
-    /** Publishes the flow if its state or the reason for its refusal changes. */
+    /** Publishes the flow if its state or its refusal changes. A new detail alone adds no history entry. */
     public void publishState(Flow flow, FlowState state, @Nullable Refusal refusal) {
         Refusal previous = flow.refusal;
         if (state != flow.state
@@ -83,6 +83,10 @@ public final class FlowLog {
             flows.setState(flow, state);
             flow.refusal = refusal;
             publishFlow(flow);
+        } else if (refusal != null && !Objects.equals(refusal, previous)) {
+            flow.refusal = refusal;
+            flow.isUnpublished = true;
+            markDirty(flow);
         }
     }
 

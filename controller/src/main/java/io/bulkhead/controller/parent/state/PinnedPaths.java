@@ -32,10 +32,12 @@ public final class PinnedPaths {
         }
     }
 
-    /** Remembers the paths of its diversity group that {@code path} existed beside. */
+    /** Remembers the paths of its diversity group that {@code path} existed beside, if it was placed for the group. */
     static void recordLoss(Path path) {
         Flow flow = path.flow;
-        if (flow.group != null && !flow.pinnedPaths.isEmpty()) {
+        if (flow.group != null
+                && !flow.pinnedPaths.isEmpty()
+                && flow.group.collectPaths().contains(path)) {
             flow.groupPairIds = Stream.concat(
                             flow.group.collectPaths().stream()
                                     .filter(other -> other.flow != flow)

@@ -1,0 +1,87 @@
+package io.bulkhead.controller.parent.contingency;
+
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.routing.Shortage;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Gives an entry that was planned late the capacity of less urgent ones, as a plan built at once would. Those are planned
+ * again after it.
+ */
+final class Preemptions {
+    /** A domain does not name its full links, so every entry through it is a candidate. This bounds the work of one refusal. */
+    private static final int MAX_EVICTION_COUNT = 2_048;
+
+    /** The entries to negotiate again, once the evicted ones have left the overlay. */
+    final ArrayDeque<Entry> preemptingEntries = new ArrayDeque<>();
+
+    private final Plan plan;
+
+    /** By flow key: the epoch in which the flow was refused or evicted. It evicts nothing more in that one. */
+    private final Long2LongMap refusedEpochs = new Long2LongOpenHashMap();
+
+    private final LongSet evictedKeys = new LongOpenHashSet();
+    private final List<Entry> waitingEntries = new ArrayList<>();
+
+    Preemptions(Plan plan) {
+        this.plan = plan;
+    }
+
+    /** Returns whether {@code entry} has evicted others, and is queued again. An initial entry had its turn before them. */
+    boolean evictFor(Entry entry, boolean isInitial, Shortage shortage) {
+        if (refusedEpochs.put(entry.flow.key, entry.epoch) == entry.epoch || isInitial) {
+            return false;
+        }
+        List<Entry> evicted = plan.entries.committableSlots.stream()
+                .mapToObj(plan.entries::getEntry)
+                .filter(other -> Entry.BY_PRIORITY.compare(entry, other) < 0 && crossesShortage(other, shortage))
+                .sorted(Entry.BY_URGENCY.reversed())
+                .limit(MAX_EVICTION_COUNT)
+                .toList();
+        for (Entry other : evicted) {
+            plan.invalidateEntry(other);
+            Entry forward = other.flow.isReverse() && other.opposite != null ? other.opposite : other;
+            refusedEpochs.put(forward.flow.key, forward.epoch);
+            evictedKeys.add(forward.flow.key);
+        }
+        return !evicted.isEmpty() && preemptingEntries.add(entry);
+    }
+
+    private static boolean crossesShortage(Entry entry, Shortage shortage) {
+        if (!entry.newPaths.isEmpty() && shortage.findDomain(domain -> domain == entry.flow.source.getDomain()) >= 0) {
+            return true;
+        }
+        for (Route route : entry.newRoutes) {
+            // A bidirectional flow may lack capacity in either direction of a link.
+            if (shortage.findDomain(domain -> route.findDomainIndex(domain) >= 0) >= 0
+                    || Arrays.stream(route.links).anyMatch(link -> shortage.hasLink(link >> 1))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@code entry} is that of an evicted flow, and waits for {@link #resumeEvicted}. */
+    boolean deferIfEvicted(Entry entry) {
+        return evictedKeys.contains(entry.flow.key) && waitingEntries.add(entry);
+    }
+
+    /** Requires that no preempting entry is queued or being negotiated. */
+    void resumeEvicted(Queue<Entry> queue) {
+        evictedKeys.clear();
+        waitingEntries.stream().sorted(Entry.BY_URGENCY).forEach(queue::add);
+        waitingEntries.clear();
+    }
+
+    boolean hasEvicted() {
+        return !evictedKeys.isEmpty();
+    }
+}

@@ -1,0 +1,89 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
+import static io.bulkhead.simulator.PlanFixture.FLOW_KBPS;
+import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cut leaves too little capacity, which goes to the highest priority and then to the narrowest flows. */
+class RepairOrderTest {
+    private static final int DETOUR_KBPS = 10_000;
+
+    private Simulation simulation;
+    private String directLink;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flowThatIsAddedToAFullPlanTakesTheCapacityOfLowerPriorities(boolean isInterior) {
+        int narrowKbps = 6 * FLOW_KBPS;
+        PlanFixture fixture =
+                new PlanFixture(1, isInterior ? narrowKbps : WIDE_KBPS, isInterior ? WIDE_KBPS : narrowKbps, 20);
+        fixture.cutLinks("d-e");
+        IntStream.range(0, 6).forEach(count -> fixture.addFlow(fixture.createFlow("a")));
+        fixture.waitUntilPlanned();
+        FlowSpec critical = fixture.addFlow(fixture.createFlow("a").setPriority(7));
+        fixture.waitUntilPlanned();
+
+        fixture.cutLinks("b-e");
+        fixture.waitUntilResolved();
+
+        assertThat(fixture.getRecord(critical).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(fixture.flows)
+                .filteredOn(flow -> fixture.getRecord(flow).getState() == FlowState.INSTALLED)
+                .hasSize(6);
+    }
+
+    @Test
+    void domainRepairsItsNarrowestFlowsFirst() {
+        startDetourNetwork();
+        installFlow(1, "a0", "a1", DETOUR_KBPS, 0);
+        installFlow(2, "a0", "a1", 1_000, 0);
+        installFlow(3, "a0", "a1", 1_000, 0);
+        installFlow(4, "a0", "a1", DETOUR_KBPS, 0);
+
+        assertThat(cutAndListInstalled(4)).containsExactly(2, 3);
+    }
+
+    /** Domain a has a direct link and a narrow detour between its two switches. They lead to s and to e. */
+    private void startDetourNetwork() {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> switches = builder.addDomain("a", 2);
+        directLink = builder.addLink(switches.get(0), switches.get(1), 100, WIDE_KBPS, List.of());
+        builder.addLink(switches.get(0), switches.get(1), 200, DETOUR_KBPS, List.of());
+        builder.addLink(builder.addDomain("s", 1).get(0), switches.get(0), 100, WIDE_KBPS, List.of());
+        builder.addLink(switches.get(1), builder.addDomain("e", 1).get(0), 100, WIDE_KBPS, List.of());
+        simulation = Simulation.start(new Scheduler(1, null), builder.build(), DomainWrapper.NONE);
+    }
+
+    /** A switch is named by its domain's letter and its index. */
+    private void installFlow(int port, String source, String destination, int bandwidthKbps, int priority) {
+        TestNetworks.installFlow(
+                simulation,
+                TestNetworks.createFlow(port, bandwidthKbps).toBuilder()
+                        .setSource(getEndpointId(source.substring(0, 1), source.charAt(1) - '0'))
+                        .setDestination(getEndpointId(destination.substring(0, 1), destination.charAt(1) - '0'))
+                        .setPriority(priority)
+                        .build());
+    }
+
+    private List<Integer> cutAndListInstalled(int flowCount) {
+        simulation.fabric().setLinkCut(directLink, true, 0);
+        simulation.scheduler().runFor(2 * SECOND_NS);
+        return IntStream.rangeClosed(1, flowCount)
+                .filter(port -> simulation.getOperator().findState("flow-" + port) == FlowState.INSTALLED)
+                .boxed()
+                .toList();
+    }
+}
