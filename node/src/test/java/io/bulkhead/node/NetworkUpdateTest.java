@@ -243,7 +243,7 @@ final class NetworkUpdateTest {
     }
 
     private static ParentInventory readParent(Deployment deployment) throws IOException {
-        return getFirstReplica(deployment, PARENT_GROUP).readParentInventory();
+        return deployment.getProcess(ProcessNames.getAdministratorName(PARENT_GROUP)).readParentInventory();
     }
 
     private static DomainInventory readNorth(Deployment deployment) throws IOException {
