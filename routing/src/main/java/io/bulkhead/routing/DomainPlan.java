@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** One domain's part of a candidate: the legs that it needs, the request for them, and what the domain holds. */
 final class DomainPlan {
     /** Bounds the work that one answer can cause. */
-    private static final int MAX_SRLG_COUNT = 256;
-
     final int domain;
 
     /** The candidate's paths that visit the domain, in the order of the request. */
@@ -182,10 +180,11 @@ final class DomainPlan {
             demand.topology()
                     .checkLatency(domain, side.path.getEntryIndex(leg), side.path.getExitIndex(leg), latencyUs);
         }
-        if (heldLeg.getSharedSrlgsCount() > MAX_SRLG_COUNT) {
+        int maxSrlgCount = demand.topology().getSrlgCount();
+        if (heldLeg.getSharedSrlgsCount() > maxSrlgCount) {
             throw new InvalidClaimException(
                     MALFORMED,
-                    "shared_srlgs has " + heldLeg.getSharedSrlgsCount() + " values, at most " + MAX_SRLG_COUNT
+                    "shared_srlgs has " + heldLeg.getSharedSrlgsCount() + " values, at most " + maxSrlgCount
                             + " allowed");
         }
         for (int index = 0; index < heldLeg.getSharedSrlgsCount(); index++) {

@@ -27,6 +27,7 @@ import io.bulkhead.protocol.MemberStatus;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.Overview;
 import io.bulkhead.protocol.ProbedPath;
+import io.bulkhead.protocol.Scope;
 import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.simulator.OperationsClient.Target;
@@ -160,6 +161,28 @@ class RegionTest {
         assertThat(client.waitUntilDrained(target).getBlockedFlowsList())
                 .extracting(BlockedFlow::getId)
                 .containsExactly(flow.getId());
+    }
+
+    @Test
+    void regionThatIsDownDelaysOnlyTheDrainsInsideIt() {
+        fixture.installFlow(createFlow(1, "a", "c"));
+        Target eastDomain = new Target(Element.Kind.DOMAIN, "e", null);
+        client.setDrain(eastDomain, true);
+        simulation.cluster().getGroup("east").injectFault(Group.Fault.KILL, 120 * SECOND_NS, true);
+        fixture.runForMs(3_000);
+
+        for (Target target : List.of(
+                new Target(Element.Kind.LINK, getLinkId("b"), "b"),
+                new Target(Element.Kind.LINK, getLinkId("a1c0"), null),
+                new Target(Element.Kind.DOMAIN, "d", null))) {
+            client.setDrain(target, true);
+            client.waitUntilDrained(target);
+        }
+
+        OperationQuery.Builder query = OperationQuery.newBuilder()
+                .setGetDrainProgress(Scope.newBuilder().setElement(eastDomain.toElement()));
+        assertThat(client.sendQuery(query).getDrainProgress().getUnconfirmedDomainsList())
+                .containsExactly("east");
     }
 
     @Test

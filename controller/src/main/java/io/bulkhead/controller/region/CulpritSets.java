@@ -1,6 +1,7 @@
 package io.bulkhead.controller.region;
 
 import io.bulkhead.controller.parent.state.Timing;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,20 +15,42 @@ final class CulpritSets {
     /** As long as the exclusion of one domain. */
     private static final long LIFETIME_NS = 30_000 * Timing.MS;
 
-    private final Map<List<Integer>, Long> expiryTimesNs = new LinkedHashMap<>();
+    private record Lifetime(long startNs, long endNs) {}
 
-    void addSet(List<Integer> domains, long nowNs) {
-        expiryTimesNs.put(domains, nowNs + LIFETIME_NS);
+    private final Map<List<Integer>, Lifetime> lifetimes = new LinkedHashMap<>();
+
+    /**
+     * The group above excuses one wrong guess. So if the latest lossy route, created at {@code routeCreatedNs}, has already
+     * avoided a part of an earlier set, legs avoid every domain that is in both.
+     */
+    void addSet(List<Integer> domains, long routeCreatedNs, long nowNs) {
+        removeExpired(nowNs);
+        List<List<Integer>> sets = new ArrayList<>(List.of(domains));
+        lifetimes.forEach((earlier, lifetime) -> {
+            if (routeCreatedNs > lifetime.startNs() && !domains.containsAll(earlier)) {
+                domains.stream().filter(earlier::contains).map(List::of).forEach(sets::add);
+            }
+        });
+        for (List<Integer> set : sets) {
+            lifetimes.merge(
+                    set,
+                    new Lifetime(nowNs, nowNs + LIFETIME_NS),
+                    (first, next) -> new Lifetime(first.startNs(), next.endNs()));
+        }
     }
 
     /** Returns a set of which every member satisfies {@code isTransit}, or an empty list. */
     List<Integer> findCrossedSet(IntPredicate isTransit, long nowNs) {
-        expiryTimesNs.values().removeIf(expiryNs -> nowNs >= expiryNs);
-        for (List<Integer> domains : expiryTimesNs.keySet()) {
+        removeExpired(nowNs);
+        for (List<Integer> domains : lifetimes.keySet()) {
             if (domains.stream().allMatch(isTransit::test)) {
                 return domains;
             }
         }
         return List.of();
+    }
+
+    private void removeExpired(long nowNs) {
+        lifetimes.values().removeIf(lifetime -> nowNs >= lifetime.endNs());
     }
 }

@@ -111,7 +111,8 @@ final class InheritedLosses {
         if (culprits.size() > 1
                 && totalLossBalance > 0
                 && culprits.stream().allMatch(child -> child.getSession() != null && !child.isRegion)) {
-            culpritSets.addSet(culprits.stream().map(child -> child.number).toList(), nowNs);
+            Route latest = Objects.requireNonNull(lossyRoutes[culprits.get(0).number]);
+            culpritSets.addSet(culprits.stream().map(child -> child.number).toList(), latest.createdNs, nowNs);
         }
         String detail = "the group above saw " + maxCount + " routes through it lose packets";
         for (Child child : known.isEmpty() ? culprits : known) {

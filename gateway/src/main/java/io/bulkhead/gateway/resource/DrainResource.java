@@ -200,8 +200,13 @@ public final class DrainResource {
     }
 
     private Future<StatusView> fetchParentStatus(Target target) {
+        Scope.Builder scope = Scope.newBuilder().setElement(target.element());
+        if (target.region() != null) {
+            // Tells the parent which region to ask about a link that it does not know.
+            scope.addFootprintsBuilder().setDomain(target.region());
+        }
         return checkParentElement(target)
-                .compose(unused -> fetchProgress(Scope.newBuilder().setElement(target.element())))
+                .compose(unused -> fetchProgress(scope))
                 .map(progress -> {
                     if (!progress.hasDrain()
                             && target.region() != null

@@ -44,12 +44,13 @@ final class RegionDrains {
 
     /** Each region counts the flows that it moves itself, and translates the scope into its own legs for the rest. */
     void getProgress(Scope scope, Consumer<DrainProgress> onResult) {
-        queries.askAllRegions(OperationQuery.newBuilder().setGetDrainProgress(scope), replies -> {
+        List<Child> regions = queries.selectRegions(scope);
+        queries.askRegions(regions, OperationQuery.newBuilder().setGetDrainProgress(scope), replies -> {
             Scope.Builder translated = scope.toBuilder();
             DrainProgress.Builder progress = DrainProgress.newBuilder();
             long movingCount = 0;
             for (int index = 0; index < replies.size(); index++) {
-                String regionId = queries.getRegions().get(index).id;
+                String regionId = regions.get(index).id;
                 OperationReply reply = replies.get(index).getOperationReply();
                 DrainProgress part = reply.getDrainProgress();
                 if (!reply.hasDrainProgress() || part.getUnconfirmedDomainsCount() > 0) {

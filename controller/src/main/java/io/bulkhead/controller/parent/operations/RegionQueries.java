@@ -4,16 +4,21 @@ import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.Footprint;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.RegionQuery;
+import io.bulkhead.protocol.Scope;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Puts operators' queries to a group's regions. A reply is untrusted, and empty if none came in time. */
 public final class RegionQueries {
@@ -25,6 +30,7 @@ public final class RegionQueries {
     private record Query(Child region, long sentNs, Consumer<LeaderMessage> onReply) {}
 
     private final Environment environment;
+    private final BoundaryTopology topology;
     private final List<Child> regions;
     private final long timeoutNs;
     private final Long2ObjectLinkedOpenHashMap<Query> queriesById = new Long2ObjectLinkedOpenHashMap<>();
@@ -32,6 +38,7 @@ public final class RegionQueries {
 
     RegionQueries(Environment environment, BoundaryTopology topology, Children children) {
         this.environment = environment;
+        this.topology = topology;
         regions = children.getAll().stream().filter(child -> child.isRegion).toList();
         timeoutNs = getTimeoutNs(topology);
     }
@@ -42,6 +49,26 @@ public final class RegionQueries {
 
     List<Child> getRegions() {
         return regions;
+    }
+
+    /** Returns the regions that may have a part of {@code scope}. No other has a say in its drain. */
+    List<Child> selectRegions(Scope scope) {
+        Element element = scope.getElement();
+        List<String> domainIds = Stream.concat(
+                        scope.getFootprintsList().stream().map(Footprint::getDomain),
+                        element.getKind() == Element.Kind.DOMAIN ? Stream.of(element.getId()) : Stream.empty())
+                .toList();
+        boolean isOwnLink = element.getKind() == Element.Kind.LINK
+                && topology.getInventory().getBoundaryLinksList().stream()
+                        .anyMatch(link -> link.getId().equals(element.getId()));
+        if (domainIds.isEmpty() && !isOwnLink) {
+            return regions;
+        }
+        return regions.stream()
+                .filter(region -> domainIds.contains(region.id)
+                        || Objects.requireNonNull(topology.findDomain(region.id)).getMemberDomainsList().stream()
+                                .anyMatch(domainIds::contains))
+                .toList();
     }
 
     /** Starts an operation for each item, and calls {@code onDone} with their results, in order, once all have one. */
@@ -63,10 +90,12 @@ public final class RegionQueries {
 
     /** The replies are in the order of {@link #getRegions}. */
     void askAllRegions(OperationQuery.Builder query, Consumer<List<LeaderMessage>> onReplies) {
+        askRegions(regions, query, onReplies);
+    }
+
+    void askRegions(List<Child> asked, OperationQuery.Builder query, Consumer<List<LeaderMessage>> onReplies) {
         collectResults(
-                regions,
-                (Child region, Consumer<LeaderMessage> onReply) -> askRegion(region, query, onReply),
-                onReplies);
+                asked, (Child region, Consumer<LeaderMessage> onReply) -> askRegion(region, query, onReply), onReplies);
     }
 
     void askRegion(Child region, OperationQuery.Builder query, Consumer<LeaderMessage> onReply) {
