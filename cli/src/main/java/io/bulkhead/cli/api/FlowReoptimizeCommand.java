@@ -51,9 +51,6 @@ final class FlowReoptimizeCommand extends ApiCommand {
             printMessage(formatProgress(progress));
             Thread.sleep(POLL_INTERVAL.toMillis());
             progress = client.getJson(PATH, Map.of());
-            if (!progress.path("term").equals(initial.path("term"))) {
-                throw new IOException("the parent's leader changed, which ended the reoptimization; run it again");
-            }
         }
         return progress;
     }

@@ -173,6 +173,7 @@ public final class ParentController implements Controller {
         engine.restoreFlows(records, nowNs);
         contingencies.restoreCommits(store);
         findings.restoreFindings();
+        operations.restoreReoptimization(store);
         feed.append(
                 records.stream()
                         .filter(record -> !record.getSuperseded() && !record.hasInheritance())
@@ -266,7 +267,7 @@ public final class ParentController implements Controller {
         engine.checkTimeouts(nowNs);
         contingencies.checkTimeouts(nowNs);
         findings.applyFindings(nowNs);
-        operations.runTick(nowNs);
+        operations.runTick(childSessions.isWarmingUp(nowNs), nowNs);
         inspector.runTick(nowNs);
         if (!childSessions.isWarmingUp(nowNs)) {
             outsideCosts.sendChanges(nowNs);

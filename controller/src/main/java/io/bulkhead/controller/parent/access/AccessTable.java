@@ -19,7 +19,10 @@ enum AccessTable {
     ALARMS(20),
     HISTORIES(21),
     /** The first term after the latest restore, under key 0. */
-    RESTORE_TERM(22);
+    RESTORE_TERM(22),
+
+    /** FlowHistoryChanges, in the order of their keys. */
+    HISTORY_CHANGES(23);
 
     /** An estimate of the memory that an entry takes beside its value, for size limits. */
     static final int ENTRY_OVERHEAD_BYTES = 64;

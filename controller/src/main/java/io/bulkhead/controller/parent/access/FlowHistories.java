@@ -1,20 +1,26 @@
 package io.bulkhead.controller.parent.access;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.bulkhead.protocol.FlowHistory;
+import io.bulkhead.protocol.FlowHistoryChanges;
+import io.bulkhead.protocol.FlowHistoryChanges.Change;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * The latest changes of each flow. They are queued, and written only while the controller is not busy, so a reroute
- * storm pays one queue insertion per change. A leader that fails loses the entries that are still queued.
+ * The latest changes of each flow. While the controller is busy they are only appended to a logged queue, and merged into
+ * the histories later, so a reroute storm rewrites no history.
  */
 final class FlowHistories {
     static final int MAX_ENTRY_COUNT = 12;
@@ -25,48 +31,84 @@ final class FlowHistories {
     /** Above the 240,000 changes of loading 120,000 flows. A longer queue is written even while busy. */
     private static final int MAX_QUEUE_LENGTH = 300_000;
 
-    /** A published record, or the end of a flow's history if {@code isRemoval}. */
-    private record Change(FlowRecord flow, boolean isRemoval) {}
-
     private final Consumer<Write> writer;
     private final Long2ObjectMap<ByteString> histories;
-    private final Deque<Change> queue = new ArrayDeque<>();
+    private final NavigableMap<Long, FlowHistoryChanges> queue = new TreeMap<>();
+    private final List<Change> newChanges = new ArrayList<>();
+    private int queueLength;
+    private long lastQueueKey;
 
     FlowHistories(StoreContents contents, Consumer<Write> writer) {
         this.writer = writer;
         histories = new Long2ObjectOpenHashMap<>(AccessTable.HISTORIES.getEntries(contents));
+        AccessTable.HISTORY_CHANGES
+                .getEntries(contents)
+                .forEach((key, bytes) ->
+                        queueChanges(key, AccessTable.HISTORY_CHANGES.parseValue(FlowHistoryChanges.parser(), bytes)));
     }
 
     void addChange(FlowRecord flow) {
-        queue.add(new Change(flow, false));
+        newChanges.add(createChange(flow).setEntry(createEntry(flow)).build());
     }
 
     void removeHistory(FlowRecord flow) {
-        queue.add(new Change(flow, true));
+        newChanges.add(createChange(flow).build());
     }
 
+    private static Change.Builder createChange(FlowRecord flow) {
+        return Change.newBuilder().setKey(computeKey(flow.getSpec().getId()));
+    }
+
+    /** Must run in the step that logs the changed flows. */
     void writeQueuedChanges(boolean isBusy) {
-        int writeCount = Math.max(queue.size() - MAX_QUEUE_LENGTH, isBusy ? 0 : ENTRIES_PER_STEP);
-        for (; writeCount > 0 && !queue.isEmpty(); writeCount--) {
-            Change change = queue.remove();
-            long key = computeKey(change.flow().getSpec().getId());
-            if (change.isRemoval()) {
-                histories.remove(key);
-                writer.accept(AccessTable.HISTORIES.createWrite(key, null));
-            } else {
-                ByteString history =
-                        appendEntry(loadHistory(key), change.flow()).toByteString();
-                histories.put(key, history);
-                writer.accept(AccessTable.HISTORIES.createEncodedWrite(key, history));
+        int mergeCount = Math.max(queueLength - MAX_QUEUE_LENGTH, isBusy ? 0 : ENTRIES_PER_STEP);
+        while (mergeCount > 0 && !queue.isEmpty()) {
+            Map.Entry<Long, FlowHistoryChanges> oldest = queue.pollFirstEntry();
+            oldest.getValue().getChangesList().forEach(this::mergeChange);
+            writer.accept(AccessTable.HISTORY_CHANGES.createWrite(oldest.getKey(), null));
+            queueLength -= oldest.getValue().getChangesCount();
+            mergeCount -= oldest.getValue().getChangesCount();
+        }
+        // A positive count implies an empty queue.
+        if (newChanges.size() <= mergeCount) {
+            newChanges.forEach(this::mergeChange);
+        } else {
+            for (List<Change> part : Lists.partition(newChanges, ENTRIES_PER_STEP)) {
+                FlowHistoryChanges changes =
+                        FlowHistoryChanges.newBuilder().addAllChanges(part).build();
+                queueChanges(lastQueueKey + 1, changes);
+                writer.accept(AccessTable.HISTORY_CHANGES.createWrite(lastQueueKey, changes));
             }
+        }
+        newChanges.clear();
+    }
+
+    private void queueChanges(long key, FlowHistoryChanges changes) {
+        queue.put(key, changes);
+        queueLength += changes.getChangesCount();
+        lastQueueKey = Math.max(lastQueueKey, key);
+    }
+
+    private void mergeChange(Change change) {
+        long key = change.getKey();
+        if (change.hasEntry()) {
+            ByteString history = applyChange(loadHistory(key), change).toByteString();
+            histories.put(key, history);
+            writer.accept(AccessTable.HISTORIES.createEncodedWrite(key, history));
+        } else {
+            histories.remove(key);
+            writer.accept(AccessTable.HISTORIES.createWrite(key, null));
         }
     }
 
     FlowHistory getHistory(String flowId) {
-        FlowHistory history = loadHistory(computeKey(flowId));
-        for (Change change : queue) {
-            if (change.flow().getSpec().getId().equals(flowId)) {
-                history = change.isRemoval() ? FlowHistory.getDefaultInstance() : appendEntry(history, change.flow());
+        long key = computeKey(flowId);
+        FlowHistory history = loadHistory(key);
+        for (Change change : Iterables.concat(
+                Iterables.concat(Iterables.transform(queue.values(), FlowHistoryChanges::getChangesList)),
+                newChanges)) {
+            if (change.getKey() == key) {
+                history = applyChange(history, change);
             }
         }
         return history;
@@ -76,10 +118,18 @@ final class FlowHistories {
         return AccessTable.HISTORIES.parseValue(FlowHistory.parser(), histories.getOrDefault(key, ByteString.EMPTY));
     }
 
-    private static FlowHistory appendEntry(FlowHistory history, FlowRecord flow) {
+    private static FlowHistory applyChange(FlowHistory history, Change change) {
+        if (!change.hasEntry()) {
+            return FlowHistory.getDefaultInstance();
+        }
         List<FlowHistory.Entry> entries = history.getEntriesList();
-        FlowHistory.Builder extended = FlowHistory.newBuilder()
-                .addAllEntries(entries.subList(Math.max(0, entries.size() + 1 - MAX_ENTRY_COUNT), entries.size()));
+        return FlowHistory.newBuilder()
+                .addAllEntries(entries.subList(Math.max(0, entries.size() + 1 - MAX_ENTRY_COUNT), entries.size()))
+                .addEntries(change.getEntry())
+                .build();
+    }
+
+    private static FlowHistory.Entry.Builder createEntry(FlowRecord flow) {
         FlowHistory.Entry.Builder entry = FlowHistory.Entry.newBuilder()
                 .setChangedAtMs(flow.getChangedAtMs())
                 .setRevision(flow.getRevision())
@@ -92,7 +142,7 @@ final class FlowHistories {
                 .forEach(path -> entry.addPaths(FlowHistory.Path.newBuilder()
                         .setLatencyUs(path.getLatencyUs())
                         .addAllLinks(path.getRoute().getLinksList())));
-        return extended.addEntries(entry).build();
+        return entry;
     }
 
     /** 64-bit FNV-1a. Among a million IDs, the probability of a collision is 3e-8. */

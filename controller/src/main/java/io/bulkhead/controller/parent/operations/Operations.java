@@ -72,6 +72,7 @@ public final class Operations {
     private final PathExpander expander;
     private final RiskReports risks;
     private final DecisionLog decisions;
+    private boolean isSynchronized;
 
     public Operations(
             ParentContext context,
@@ -95,7 +96,7 @@ public final class Operations {
         drains = new DrainTable(topology, store, context.batch(), children, network);
         mover = engine.mover;
         evacuator = new Evacuator(topology, routes, children, drains, mover, environment.getTimeNs());
-        reoptimizer = new Reoptimizer(flows, children, drains, mover);
+        reoptimizer = new Reoptimizer(context.batch(), flows, children, drains, mover, environment.getTimeNs());
         dryRuns = new DryRuns(context, this::getAvoidedDomains);
         prober = new FlowProber(environment, children);
         regionQueries = new RegionQueries(environment, topology, children);
@@ -116,11 +117,20 @@ public final class Operations {
         decisions.acceptDecision(decision.build());
     }
 
+    /** The flows must have been restored. */
+    public void restoreReoptimization(StoreContents store) {
+        reoptimizer.restoreCheckpoint(store);
+    }
+
     /** Runs every 25 ms, before the reconciler. Drains take precedence over reoptimization. */
-    public void runTick(long nowNs) {
+    public void runTick(boolean isWarmingUp, long nowNs) {
         mover.beginTick(nowNs);
         evacuator.startMoves(nowNs);
-        reoptimizer.startMoves(nowNs);
+        // A reoptimization would skip the flows of a child that has not been synchronized yet.
+        isSynchronized |= !isWarmingUp && !engine.hasScheduledFlows();
+        if (isSynchronized) {
+            reoptimizer.startMoves(nowNs);
+        }
 
         prober.advanceTraces(nowNs);
         regionQueries.expireQueries(nowNs);

@@ -17,6 +17,7 @@ public final class LogBatch {
     public static final int TRUST_TABLE = 2;
     public static final int DRAIN_TABLE = 7;
     public static final int DECISION_TABLE = 8;
+    public static final int REOPTIMIZATION_TABLE = 9;
 
     /** The SetQuarantine requests that release 0.3.0 had not delivered yet. */
     public static final int QUARANTINE_TABLE = 11;

@@ -174,6 +174,26 @@ class AccessTablesTest {
     }
 
     @Test
+    void historyOfABusyLeaderSurvivesItsFailure() {
+        FlowRecord.Builder flow = FlowRecord.newBuilder();
+        flow.getSpecBuilder().setId("f1");
+        FlowHistories first = new FlowHistories(store, this::applyWrite);
+        for (int revision = 1; revision <= 3; revision++) {
+            first.addChange(flow.setRevision(revision).build());
+            first.writeQueuedChanges(revision > 1);
+        }
+
+        FlowHistories second = new FlowHistories(store, this::applyWrite);
+        second.addChange(flow.setRevision(4).build());
+        second.writeQueuedChanges(true);
+        new FlowHistories(store, this::applyWrite).writeQueuedChanges(false);
+
+        assertThat(new FlowHistories(store, this::applyWrite).getHistory("f1").getEntriesList())
+                .extracting(FlowHistory.Entry::getRevision)
+                .containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    @Test
     void historyIsWrittenOnlyWhenIdleAndKeepsLatestEntries() {
         FlowRecord.Builder flow =
                 FlowRecord.newBuilder().setSpec(FlowSpec.newBuilder().setId("f1"));
