@@ -1,5 +1,6 @@
 package io.bulkhead.adversary;
 
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.openflow.DataPlane;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -30,8 +31,8 @@ public class ForwardingDataPlane implements DataPlane {
     }
 
     @Override
-    public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
-        delegate.putHop(boundaryPort, routeLabel, queueClass, rateKbps, start);
+    public void putHop(int boundaryPort, int routeLabel, int queueClass, MeterLimit limit, LegStart start) {
+        delegate.putHop(boundaryPort, routeLabel, queueClass, limit, start);
     }
 
     @Override
@@ -93,6 +94,11 @@ public class ForwardingDataPlane implements DataPlane {
     @Override
     public void sendProbe(int boundaryPort, int routeLabel, long nonce) {
         delegate.sendProbe(boundaryPort, routeLabel, nonce);
+    }
+
+    @Override
+    public void sendQueuedProbe(int boundaryPort, int routeLabel, int queueClass, long nonce) {
+        delegate.sendQueuedProbe(boundaryPort, routeLabel, queueClass, nonce);
     }
 
     @Override

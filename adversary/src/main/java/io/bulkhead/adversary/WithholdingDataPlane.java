@@ -1,5 +1,6 @@
 package io.bulkhead.adversary;
 
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.openflow.DataPlane;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,8 +47,8 @@ final class WithholdingDataPlane extends ForwardingDataPlane {
     }
 
     @Override
-    public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
-        apply(() -> dataPlane.putHop(boundaryPort, routeLabel, queueClass, rateKbps, start));
+    public void putHop(int boundaryPort, int routeLabel, int queueClass, MeterLimit limit, LegStart start) {
+        apply(() -> dataPlane.putHop(boundaryPort, routeLabel, queueClass, limit, start));
     }
 
     @Override

@@ -1,10 +1,11 @@
 package io.bulkhead.controller;
 
+import io.bulkhead.model.QueueModel;
 /**
  * The timings and load thresholds of a domain's update path. The simulator varies them, because only {@code legDrainNs} may
  * matter for safety.
  *
- * @param legDrainNs how long an unused leg keeps its entries: for the packets still on it, and until a storm is over
+ * @param legDrainNs how long an unused leg keeps its entries, beyond its latency: for the packets that are still queued
  * @param batchIntervalNs between batches, after a burst that serves one update
  * @param maxBatchDelayNs for a batch that nobody awaits, and between the batches of a storm
  * @param stormEventIntervalNs broken paths and commands that are more frequent than this show a storm
@@ -33,5 +34,5 @@ public record DomainSettings(
     private static final long MS = 1_000_000;
 
     public static final DomainSettings DEFAULTS = new DomainSettings(
-            1_500 * MS, 20 * MS, 100 * MS, MS, 750 * MS, 250 * MS, 2_000 * MS, 25 * MS, 200 * MS, 1_500 * MS, 32, 64);
+            QueueModel.DRAIN_MS * MS, 20 * MS, 100 * MS, MS, 750 * MS, 250 * MS, 2_000 * MS, 25 * MS, 200 * MS, 1_500 * MS, 32, 64);
 }

@@ -4,7 +4,7 @@ package io.bulkhead.controller;
  * A parent's time limits and load thresholds. The simulator varies them, because only {@code drainNs} may matter for
  * safety.
  *
- * @param drainNs covers the longest path's latency and a switch's delay in applying a confirmed change
+ * @param drainNs the least time for which a replaced path keeps its capacity; covers a switch's delay in applying a confirmed change
  * @param coalesceNs lets the reports of one cut arrive before the first search, which would otherwise use stale costs
  * @param deadlineNs the time for which one transit domain may delay one flow, over all rounds and attempts
  * @param endpointTimeoutNs for one answer of an endpoint's domain, for which there is no alternative

@@ -1,6 +1,7 @@
 package io.bulkhead.openflow;
 
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.MeterLimit;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -25,8 +26,8 @@ public interface DataPlane {
 
     int MAX_LABEL = (1 << 20) - 1;
 
-    /** The rate of a hop that passes only the probes of {@link #sendDormantProbe}, and has no meter or counter of its own. */
-    long DORMANT_RATE = 0;
+    /** The limit of a hop that passes only the probes of {@link #sendDormantProbe}, and has no meter or counter of its own. */
+    MeterLimit DORMANT_LIMIT = MeterLimit.ZERO;
 
     /** Stands for no round of counters. */
     long UNKNOWN_ROUND = 0;
@@ -54,7 +55,8 @@ public interface DataPlane {
 
     /**
      * The rules that a switch has, as the arguments that would put them. A label does not show whether it names a route or
-     * an endpoint, so each {@link LegStart} has both readings. A rate is the least that gives the rule's meter.
+     * an endpoint, so each {@link LegStart} has both readings. A flow's rate is the least that gives its meter, and a
+     * hop's may exceed its reservation by the rounding of its flows' meters.
      */
     record SwitchRules(
             List<SegmentRule> segments, List<HopRule> hops, List<IngressRule> ingresses, IntSet blockedPorts) {
@@ -97,16 +99,16 @@ public interface DataPlane {
     void removeSegment(int switchNumber, int label);
 
     /**
-     * Admits a route at a boundary port. A repeated call changes only the rate and the queue class.
+     * Admits a route at a boundary port. A repeated call changes only the limit and the queue class.
      *
      * @param queueClass a constant of {@link io.bulkhead.model.QueueClasses}
-     * @param rateKbps the reservation, which includes the labels
+     * @param limit a result of {@link io.bulkhead.model.QueueModel#getHopLimit}. A former burst stays for the drain time.
      */
-    void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start);
+    void putHop(int boundaryPort, int routeLabel, int queueClass, MeterLimit limit, LegStart start);
 
     /** As {@link #putHop}, but may leave the deletion of the hop's dormant entry to the next call for that hop. */
-    default void activateHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
-        putHop(boundaryPort, routeLabel, queueClass, rateKbps, start);
+    default void activateHop(int boundaryPort, int routeLabel, int queueClass, MeterLimit limit, LegStart start) {
+        putHop(boundaryPort, routeLabel, queueClass, limit, start);
     }
 
     void removeHop(int boundaryPort, int routeLabel);
@@ -151,7 +153,10 @@ public interface DataPlane {
     /** Sends a probe out of a boundary port. It follows the route, and goes to the last domain's controller. */
     void sendProbe(int boundaryPort, int routeLabel, long nonce);
 
-    /** As {@link #sendProbe}, but hops of {@link #DORMANT_RATE} pass the probe too. */
+    /** As {@link #sendProbe}, but in the queue of {@code queueClass} on the first link too, so that it overtakes no data. */
+    void sendQueuedProbe(int boundaryPort, int routeLabel, int queueClass, long nonce);
+
+    /** As {@link #sendProbe}, but hops of {@link #DORMANT_LIMIT} pass the probe too. */
     void sendDormantProbe(int boundaryPort, int routeLabel, long nonce);
 
     /**

@@ -18,6 +18,7 @@ import static io.bulkhead.openflow.TestFrames.getLabels;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
@@ -26,6 +27,7 @@ import io.bulkhead.openflow.TestFrames.Label;
 import io.bulkhead.openflow.pipeline.Frames;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -138,7 +140,7 @@ class ForwardingTest {
         dataPlane.requestHopCounters(7, null);
         domain.runEvents();
 
-        assertThat(passedCount).isEqualTo(7);
+        assertThat(passedCount).isEqualTo(20);
         assertThat(replica.countersByRound.get(7L)).containsExactly(new HopCounter(FIRST_BOUNDARY, ROUTE, passedCount));
     }
 
@@ -191,7 +193,7 @@ class ForwardingTest {
     @Test
     void dormantHopPassesOnlyDormantProbes() {
         putLegToLastSwitch();
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, DataPlane.DORMANT_RATE, TO_DESTINATION);
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, DataPlane.DORMANT_LIMIT, TO_DESTINATION);
         flush();
 
         dataPlane.sendProbe(LAST_BOUNDARY, ROUTE, 1);
@@ -205,9 +207,10 @@ class ForwardingTest {
     @Test
     void probeGoesToControllerAtDestinationSwitch() {
         putLegToLastSwitch();
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, RATE_KBPS, TO_DESTINATION);
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, QueueModel.getHopLimit(RATE_KBPS, STANDARD), TO_DESTINATION);
         LegStart atEntrySwitch = new LegStart(NO_LABEL, SOURCE.getNumber(), NO_LABEL, SOURCE.getSwitchPort());
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE + 1, STANDARD, RATE_KBPS, atEntrySwitch);
+        dataPlane.putHop(
+                FIRST_BOUNDARY, ROUTE + 1, STANDARD, QueueModel.getHopLimit(RATE_KBPS, STANDARD), atEntrySwitch);
         flush();
 
         dataPlane.sendProbe(LAST_BOUNDARY, ROUTE, -5);
@@ -222,9 +225,9 @@ class ForwardingTest {
     @Test
     void floodedLastHopsGetOwnProbeMetersAfterTheirCounters() {
         putLegToLastSwitch();
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, 100_000, TO_DESTINATION);
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, QueueModel.getHopLimit(100_000, STANDARD), TO_DESTINATION);
         LegStart atEntrySwitch = new LegStart(NO_LABEL, SOURCE.getNumber(), NO_LABEL, SOURCE.getSwitchPort());
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE + 1, STANDARD, 100_000, atEntrySwitch);
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE + 1, STANDARD, QueueModel.getHopLimit(100_000, STANDARD), atEntrySwitch);
         flush();
 
         for (int count = 0; count < 24_000; count++) {
@@ -242,13 +245,32 @@ class ForwardingTest {
     }
 
     @Test
+    void floodOfTruncatedProbesGetsOwnProbeMeter() {
+        putLegToLastSwitch();
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, QueueModel.getHopLimit(100_000, STANDARD), TO_DESTINATION);
+        dataPlane.putHop(
+                FIRST_BOUNDARY, ROUTE + 1, STANDARD, QueueModel.getHopLimit(100_000, STANDARD), TO_DESTINATION);
+        flush();
+
+        for (int count = 0; count < 12_000; count++) {
+            domain.sendFrame(FIRST, BOUNDARY_SWITCH_PORT, Arrays.copyOf(Frames.encodeProbe(ROUTE, 0), 20));
+            domain.runEvents();
+        }
+        dataPlane.sendProbe(LAST_BOUNDARY, ROUTE + 1, 7);
+        loopBoundaryOutput();
+
+        assertThat(replica.probes).containsExactly(7L);
+    }
+
+    @Test
     void portMeterLimitsProbesThatPrecedeTheRouteMeter() {
         putLegToLastSwitch();
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, 100_000, TO_DESTINATION);
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, QueueModel.getHopLimit(100_000, STANDARD), TO_DESTINATION);
         flush();
 
         // The route's meter waits for the flush of this change.
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE + 1, STANDARD, 100_000, TO_DESTINATION);
+        dataPlane.putHop(
+                FIRST_BOUNDARY, ROUTE + 1, STANDARD, QueueModel.getHopLimit(100_000, STANDARD), TO_DESTINATION);
 
         for (int count = 0; count < 12_000; count++) {
             dataPlane.sendProbe(LAST_BOUNDARY, ROUTE, count);
@@ -306,7 +328,7 @@ class ForwardingTest {
 
     private void putTransitHop() {
         putLegToLastBoundary();
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, RATE_KBPS, TO_BOUNDARY);
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, QueueModel.getHopLimit(RATE_KBPS, STANDARD), TO_BOUNDARY);
         flush();
     }
 

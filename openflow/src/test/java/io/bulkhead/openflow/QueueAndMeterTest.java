@@ -12,14 +12,18 @@ import static io.bulkhead.openflow.TestFrames.createLabelledFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.openflow.TestDomain.Output;
 import io.bulkhead.openflow.TestFrames.Label;
+import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.Queues;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,8 +55,58 @@ class QueueAndMeterTest {
             sustainedBits += sendUntilMetered(port, frame);
         }
 
-        assertThat(sustainedBits / DURATION_S).isBetween(950L * reservedKbps, 1000L * reservedKbps + 512 / DURATION_S);
-        assertThat(burstBits).isBetween(8L * 1518, Math.min(1070L * reservedKbps, 200L * reservedKbps + 274_000));
+        // A slow flow's rate is rounded up, and a route has 1 kbit/s for its probes.
+        long roundingBits = isFromNeighbour ? 3_000 : reservedKbps < 290 ? 1_000 : 0;
+        assertThat(sustainedBits / DURATION_S)
+                .isBetween(950L * reservedKbps, 1000L * reservedKbps + roundingBits + 512 / DURATION_S);
+        assertThat(burstBits).isBetween(8L * 1518, (isFromNeighbour ? QueueModel.BUFFER_MS : 1000) * reservedKbps);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4, 8, 17, 64})
+    void slowFlowPassesItsDocumentedRateBesideProbes(int bandwidthKbps) {
+        putRules(QueueClasses.EXPEDITED, bandwidthKbps);
+        long intervalNs = 8L * MIN_FRAME_BYTES * 1_140_000 / bandwidthKbps;
+        long probeNs = 0;
+        for (; domain.timeNs < 300 * SECOND_NS; domain.timeNs += intervalNs) {
+            for (; probeNs <= domain.timeNs; probeNs += QueueModel.PROBE_INTERVAL_NS) {
+                domain.sendFrame(FIRST, BOUNDARY_SWITCH_PORT, Frames.encodeProbe(ROUTE, 1));
+            }
+            assertThat(sendThroughBothMeters(MIN_FRAME_BYTES)).hasSize(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {QueueClasses.EXPEDITED, QueueClasses.STANDARD, QueueClasses.BULK})
+    void hopPassesBacklogOfItsClassAtOnce(int queueClass) {
+        putRules(queueClass, 4000);
+        List<Output> backlog = new ArrayList<>();
+        while (domain.timeNs <= QueueModel.getMaxDelayMs(queueClass) * 1_000_000) {
+            List<Output> outputs = domain.sendFrame(FIRST, SOURCE.getSwitchPort(), flowFrame);
+            backlog.addAll(outputs);
+            domain.timeNs += outputs.isEmpty() ? SECOND_NS / 1000 : 0;
+        }
+
+        assertThat(backlog)
+                .allMatch(output -> !domain.sendFrame(FIRST, BOUNDARY_SWITCH_PORT, output.frame())
+                        .isEmpty());
+    }
+
+    @Test
+    void queuedProbeLeavesInQueueOfItsClass() {
+        dataPlane.sendQueuedProbe(FIRST_BOUNDARY, ROUTE, QueueClasses.BULK, 1);
+        dataPlane.sendProbe(FIRST_BOUNDARY, ROUTE, 2);
+        domain.runEvents();
+
+        List<Output> outputs = domain.takeOutputs();
+        assertThat(outputs).extracting(Output::queueId).containsExactly(3, 0);
+        assertThat(TestFrames.getDestinationMac(outputs.get(0).frame())).isEqualTo(Queues.getMac(3));
+    }
+
+    private List<Output> sendThroughBothMeters(int frameBytes) {
+        List<Output> outputs = domain.sendFrame(FIRST, SOURCE.getSwitchPort(), Arrays.copyOf(flowFrame, frameBytes));
+        assertThat(outputs).hasSize(1);
+        return domain.sendFrame(FIRST, BOUNDARY_SWITCH_PORT, outputs.get(0).frame());
     }
 
     @ParameterizedTest
@@ -62,12 +116,7 @@ class QueueAndMeterTest {
         long sentBits = 0;
         for (; domain.timeNs < DURATION_S * SECOND_NS; domain.timeNs += SECOND_NS / 10) {
             for (; sentBits < 875_000 * domain.timeNs / SECOND_NS; sentBits += 8L * frameBytes) {
-                List<Output> outputs =
-                        domain.sendFrame(FIRST, SOURCE.getSwitchPort(), Arrays.copyOf(flowFrame, frameBytes));
-                assertThat(outputs).hasSize(1);
-                assertThat(domain.sendFrame(
-                                FIRST, BOUNDARY_SWITCH_PORT, outputs.get(0).frame()))
-                        .hasSize(1);
+                assertThat(sendThroughBothMeters(frameBytes)).hasSize(1);
             }
         }
     }
@@ -109,7 +158,7 @@ class QueueAndMeterTest {
         LegStart start = new LegStart(ROUTE, 0, SEGMENT, getPortTo(1));
         dataPlane.putSegment(1, SEGMENT, SEGMENT, getPortTo(LAST));
         dataPlane.putSegment(LAST, SEGMENT, NO_LABEL, BOUNDARY_SWITCH_PORT);
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, queueClass, reservedKbps, start);
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, queueClass, QueueModel.getHopLimit(reservedKbps, queueClass), start);
         dataPlane.putIngress(MATCH, queueClass, reservedKbps, new IngressEntry(1, start), null);
         dataPlane.flush(() -> {});
         domain.runEvents();

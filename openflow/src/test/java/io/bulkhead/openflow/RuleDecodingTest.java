@@ -5,6 +5,7 @@ import static io.bulkhead.openflow.TestDomain.MATCH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane.HopRule;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.IngressRule;
@@ -32,10 +33,11 @@ class RuleDecodingTest {
 
         SwitchRules rules = decodeRules(tables -> {
             tables.putSegment(20, 21, PORT);
-            tables.putHop(FIRST_BOUNDARY, 500, QueueClasses.BULK, 1_600, START);
-            tables.putHop(FIRST_BOUNDARY, 501, QueueClasses.BULK, DataPlane.DORMANT_RATE, START);
+            tables.putHop(
+                    FIRST_BOUNDARY, 500, QueueClasses.BULK, QueueModel.getHopLimit(1_600, QueueClasses.BULK), START);
+            tables.putHop(FIRST_BOUNDARY, 501, QueueClasses.BULK, DataPlane.DORMANT_LIMIT, START);
             tables.putExitCounter(FIRST_BOUNDARY, 502);
-            tables.putIngress(MATCH, QueueClasses.EXPEDITED, 2_560, entries.get(0), entries.get(1));
+            tables.putIngress(MATCH, QueueClasses.EXPEDITED, 2_559, entries.get(0), entries.get(1));
             tables.setPortBlocked(PORT, true);
         });
 
@@ -43,7 +45,7 @@ class RuleDecodingTest {
                 .isEqualTo(new SwitchRules(
                         List.of(new SegmentRule(20, 21, PORT)),
                         List.of(new HopRule(FIRST_BOUNDARY, 500, QueueClasses.BULK, 1_600, START)),
-                        List.of(new IngressRule(MATCH, QueueClasses.EXPEDITED, 2_560, entries)),
+                        List.of(new IngressRule(MATCH, QueueClasses.EXPEDITED, 2_559, entries)),
                         IntSet.of(PORT)));
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import java.util.Arrays;
 
@@ -24,7 +25,12 @@ class SwitchFuzzTest {
         connection.replyCorruption = reply -> corruptMessage(reply, data);
 
         DataPlane dataPlane = replica.startTerm(2);
-        dataPlane.putHop(FIRST_BOUNDARY, 100, STANDARD, 1_000, new LegStart(100, 0, 200, TestDomain.getPortTo(1)));
+        dataPlane.putHop(
+                FIRST_BOUNDARY,
+                100,
+                STANDARD,
+                QueueModel.getHopLimit(1_000, STANDARD),
+                new LegStart(100, 0, 200, TestDomain.getPortTo(1)));
         dataPlane.flush(() -> {});
         dataPlane.requestHopCounters(1, null);
         domain.runEvents();

@@ -12,6 +12,7 @@ import static io.bulkhead.openflow.TestDomain.getPortTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.protocol.Connection;
@@ -75,7 +76,7 @@ class SynchronizationTest {
         successor.connections.get(2).pause();
         startWithPathVia(successor, 2, 2);
         successor.connections.get(2).resume();
-        successor.advanceTime(2000);
+        successor.advanceTime(QueueModel.DRAIN_MS + 500);
 
         assertThat(successor.readySwitches).hasSize(TestDomain.SWITCH_COUNT);
         assertThat(domain.getEntryCounts())
@@ -95,7 +96,7 @@ class SynchronizationTest {
 
         TestReplica successor = new TestReplica(domain);
         DataPlane nextDataPlane = successor.driver.openDataPlane();
-        nextDataPlane.putHop(FIRST_BOUNDARY, 100, STANDARD, 1, createLegStart(1));
+        nextDataPlane.putHop(FIRST_BOUNDARY, 100, STANDARD, QueueModel.getHopLimit(1, STANDARD), createLegStart(1));
         nextDataPlane.start(2, successor);
         domain.runEvents();
 
@@ -320,7 +321,7 @@ class SynchronizationTest {
     @Test
     void meterIdReusedInOneFlushKeepsItsNewEntry() {
         DataPlane dataPlane = replica.startTerm(1);
-        dataPlane.putHop(FIRST_BOUNDARY, 500, STANDARD, 64, createLegStart(1));
+        dataPlane.putHop(FIRST_BOUNDARY, 500, STANDARD, QueueModel.getHopLimit(64, STANDARD), createLegStart(1));
         flush(dataPlane, "hop");
         dataPlane.removeHop(FIRST_BOUNDARY, 500);
         putPathVia(dataPlane, 1);
@@ -339,7 +340,7 @@ class SynchronizationTest {
                 RATE_KBPS,
                 new IngressEntry(1, createLegStart(1)),
                 new IngressEntry(2, createLegStart(2)));
-        dataPlane.putHop(FIRST_BOUNDARY, 500, STANDARD, 64, createLegStart(1));
+        dataPlane.putHop(FIRST_BOUNDARY, 500, STANDARD, QueueModel.getHopLimit(64, STANDARD), createLegStart(1));
         dataPlane.putExitCounter(LAST_BOUNDARY, 500);
         flush(dataPlane, "additions");
         dataPlane.removeIngress(MATCH);

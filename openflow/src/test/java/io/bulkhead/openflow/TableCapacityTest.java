@@ -10,6 +10,7 @@ import static io.bulkhead.openflow.TestDomain.LAST;
 import static io.bulkhead.openflow.TestDomain.getPortTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.RuleId.SegmentId;
@@ -146,7 +147,7 @@ class TableCapacityTest {
                 FIRST_BOUNDARY,
                 label,
                 STANDARD,
-                1000,
+                QueueModel.getHopLimit(1000, STANDARD),
                 new LegStart(NO_LABEL, DESTINATION.getNumber(), NO_LABEL, getPortTo(LAST)));
     }
 

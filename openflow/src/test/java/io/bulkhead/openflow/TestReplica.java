@@ -194,7 +194,7 @@ final class TestReplica implements DataPlane.Listener {
         }
 
         private void deliverMessage(byte[] message) {
-            domain.events.add(() -> device.receiveMessage(switchSide, message.clone(), 0));
+            domain.events.add(() -> device.receiveMessage(switchSide, message.clone(), domain.timeNs));
         }
     }
 }

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
 import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.openflow.TestFrames.Label;
@@ -59,7 +60,11 @@ class UpgradeTest {
                 new IngressEntry(1, new LegStart(NO_LABEL, DESTINATION.getNumber(), 600, getPortTo(1))),
                 new IngressEntry(2, new LegStart(NO_LABEL, DESTINATION.getNumber(), NO_LABEL, getPortTo(LAST))));
         dataPlane.putHop(
-                FIRST_BOUNDARY, ROUTE, QueueClasses.STANDARD, RATE_KBPS, new LegStart(ROUTE, 0, 601, getPortTo(1)));
+                FIRST_BOUNDARY,
+                ROUTE,
+                QueueClasses.STANDARD,
+                QueueModel.getHopLimit(RATE_KBPS, QueueClasses.STANDARD),
+                new LegStart(ROUTE, 0, 601, getPortTo(1)));
         dataPlane.putExitCounter(LAST_BOUNDARY, ROUTE);
         dataPlane.setPortBlocked(1, getPortTo(2), true);
         dataPlane.start(2, leader);

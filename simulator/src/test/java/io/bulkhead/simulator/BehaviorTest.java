@@ -1,5 +1,7 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.QueueModel;
 import static io.bulkhead.simulator.ContainmentFixture.PROBE_BIT;
 import static io.bulkhead.simulator.ContainmentFixture.TRAFFIC_CLASS_OFFSET;
 import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
@@ -298,7 +300,7 @@ class BehaviorTest {
     void labelFloodExceedsReservationOnlyWithoutMeters(boolean hasMeters) {
         ContainmentFixture fixture = new ContainmentFixture(createDiamond(FAST_US, 1));
         if (!hasMeters) {
-            fixture.liar.getScript("e").hopRateFilter = rateKbps -> Integer.MAX_VALUE;
+            fixture.liar.getScript("e").hopLimitFilter = limit -> QueueModel.getHopLimit(Integer.MAX_VALUE, QueueClasses.STANDARD);
         }
         fixture.installFlow(FLOW);
         fixture.compromiseDomain("b");
@@ -316,6 +318,12 @@ class BehaviorTest {
         }
         fixture.runForMs(10);
 
-        assertThat(admittedKbit.get()).isBetween(hasMeters ? 400 : 10_000, hasMeters ? 460 : 10_000);
+        int burstKbit = (int) QueueModel.getHopLimit(
+                        FLOW.getBandwidthKbps(),
+                        QueueModel.getFlowLimit(FLOW.getBandwidthKbps()),
+                        QueueClasses.fromPriority(FLOW.getPriority()))
+                .burstKbit();
+        assertThat(admittedKbit.get())
+                .isBetween(hasMeters ? burstKbit - 40 : 10_000, hasMeters ? burstKbit + 20 : 10_000);
     }
 }

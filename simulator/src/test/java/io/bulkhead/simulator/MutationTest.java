@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.model.MeterLimit;
 import static io.bulkhead.simulator.TestNetworks.NARROW_KBPS;
 import static io.bulkhead.simulator.TestNetworks.createFlow;
 import static io.bulkhead.simulator.TestNetworks.installFlow;
@@ -80,8 +81,8 @@ class MutationTest {
         List<Runnable> lastHopRemovals = new ArrayList<>();
         DomainWrapper noDrain = mutateDataPlanes((domainId, dataPlane) -> new ForwardingDataPlane(dataPlane) {
             @Override
-            public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
-                super.putHop(boundaryPort, routeLabel, queueClass, rateKbps, start);
+            public void putHop(int boundaryPort, int routeLabel, int queueClass, MeterLimit limit, LegStart start) {
+                super.putHop(boundaryPort, routeLabel, queueClass, limit, start);
                 if (domainId.equals("e")) {
                     lastHopRemovals.add(() -> {
                         removeHop(boundaryPort, routeLabel);

@@ -10,6 +10,7 @@ import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.simulator.cluster.CommandFilter;
 import io.bulkhead.simulator.cluster.Group.Fault;
@@ -86,7 +87,7 @@ class PathChangeTest {
         installFlow(simulation, createFlow(1, 2 * NARROW_KBPS));
 
         // The parent removes unused hops some time after the flow has moved.
-        scheduler.runFor(2 * SECOND_NS);
+        scheduler.runFor(QueueModel.DRAIN_MS * MILLISECOND_NS + SECOND_NS);
         simulation.quiescence().waitUntilResolved();
 
         assertThat(armedFaults).as("faults that were never injected").isEmpty();

@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.adversary.ForwardingDataPlane;
 import io.bulkhead.adversary.RewritingHandler;
 import io.bulkhead.controller.PeerHandler;
@@ -24,7 +25,7 @@ final class ScriptedLiar implements DomainWrapper {
         UnaryOperator<Commands> commandFilter = UnaryOperator.identity();
         UnaryOperator<Report> reportFilter = UnaryOperator.identity();
         UnaryOperator<ChildMessage> helloFilter = UnaryOperator.identity();
-        LongUnaryOperator hopRateFilter = LongUnaryOperator.identity();
+        UnaryOperator<MeterLimit> hopLimitFilter = UnaryOperator.identity();
         boolean withholdsHops;
         Report helloReport = Report.getDefaultInstance();
         int reportCount;
@@ -57,10 +58,10 @@ final class ScriptedLiar implements DomainWrapper {
         script.dataPlane = dataPlane;
         return new ForwardingDataPlane(dataPlane) {
             @Override
-            public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
+            public void putHop(int boundaryPort, int routeLabel, int queueClass, MeterLimit limit, LegStart start) {
                 if (!script.withholdsHops) {
                     super.putHop(
-                            boundaryPort, routeLabel, queueClass, script.hopRateFilter.applyAsLong(rateKbps), start);
+                            boundaryPort, routeLabel, queueClass, script.hopLimitFilter.apply(limit), start);
                 }
             }
         };

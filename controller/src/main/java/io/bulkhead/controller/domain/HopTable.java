@@ -1,5 +1,7 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.model.QueueModel;
+import io.bulkhead.model.MeterLimit;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_HOPS;
 
 import com.google.common.collect.ImmutableList;
@@ -56,7 +58,7 @@ final class HopTable {
         }
 
         long getReservedKbps() {
-            return hop.getIsDormant() ? 0 : hop.getRateKbps();
+            return hop.getIsDormant() ? 0 : QueueModel.getReservedKbps(hop.getRateKbps(), getFlowLimits(hop));
         }
 
         Leg getLeg() {
@@ -147,13 +149,26 @@ final class HopTable {
         if (rateKbps == 0) {
             removeHop(installed);
         } else {
+            // The parent sends the exact limits with its next command.
+            long increaseKbps = rateKbps - installed.getReservedKbps();
+            MeterLimit flowLimits = getFlowLimits(installed.hop).burstKbit() == 0
+                    ? MeterLimit.ZERO
+                    : getFlowLimits(installed.hop)
+                            .add(QueueModel.estimateFlowLimits(increaseKbps))
+                            .subtract(new MeterLimit(QueueModel.estimateFlowLimits(-increaseKbps).rateKbps(), 0));
             setHop(
                     installed,
                     installed.hop.toBuilder()
                             .setIsDormant(false)
+                            .setFlowRateKbps(Math.max(0, flowLimits.rateKbps()))
+                            .setFlowBurstKbit(flowLimits.burstKbit())
                             .setRateKbps(rateKbps)
                             .build());
         }
+    }
+
+    private static MeterLimit getFlowLimits(Hop hop) {
+        return new MeterLimit(hop.getFlowRateKbps(), hop.getFlowBurstKbit());
     }
 
     /** Programs the changes of all installed hops now. {@link #createActivationWrite} must have been appended. */
@@ -407,11 +422,11 @@ final class HopTable {
         int queueClass = hop.getIsOverbooked() || overbookedHops.contains(installed)
                 ? QueueClasses.OVERBOOKED
                 : hop.getQueueClass();
-        long rateKbps = hop.getIsDormant() ? DataPlane.DORMANT_RATE : hop.getRateKbps();
+        MeterLimit limit = hop.getIsDormant() ? DataPlane.DORMANT_LIMIT : QueueModel.getHopLimit(hop.getRateKbps(), getFlowLimits(hop), hop.getQueueClass());
         if (isActivation && !hop.getIsDormant()) {
-            dataPlane.activateHop(hop.getEntryPort(), hop.getRouteLabel(), queueClass, rateKbps, start);
+            dataPlane.activateHop(hop.getEntryPort(), hop.getRouteLabel(), queueClass, limit, start);
         } else {
-            dataPlane.putHop(hop.getEntryPort(), hop.getRouteLabel(), queueClass, rateKbps, start);
+            dataPlane.putHop(hop.getEntryPort(), hop.getRouteLabel(), queueClass, limit, start);
         }
     }
 

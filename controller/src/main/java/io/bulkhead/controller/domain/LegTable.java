@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.model.QueueModel;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LEGS;
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 
@@ -377,7 +378,7 @@ final class LegTable {
     void release(InstalledLeg installed) {
         if (--installed.referenceCount == 0) {
             installed.drainedAtNs =
-                    environment.getTimeNs() + environment.getDomainSettings().legDrainNs();
+                    environment.getTimeNs() + environment.getDomainSettings().legDrainNs() + QueueModel.getDrainedLatencyNs(installed.leg.getLatencyUs());
             drainingLegs.put(installed.leg.getId(), installed);
         }
     }

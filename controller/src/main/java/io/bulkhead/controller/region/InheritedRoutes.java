@@ -1,5 +1,6 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
@@ -66,6 +67,7 @@ final class InheritedRoutes implements RouteTable.Listener {
                 stored.getRateKbps(),
                 false,
                 context.environment().getTimeNs());
+        setFlowLimits(route, stored.getFlowRateKbps(), stored.getFlowBurstKbit());
         if (stored.getIsAdopted()) {
             entries.put(
                     route.label, new Entry(route, routeLegs, context.counters().isRecovering()));
@@ -106,6 +108,7 @@ final class InheritedRoutes implements RouteTable.Listener {
             }
             Route route = applyRoute(hops.subList(start, end), nowNs);
             if (route != null) {
+                setFlowLimits(route, hops.get(start).getFlowRateKbps(), hops.get(start).getFlowBurstKbit());
                 currentLabels.add(route.label);
                 logRoute(route);
                 changedRoutes.add(route);
@@ -151,6 +154,10 @@ final class InheritedRoutes implements RouteTable.Listener {
         logRoute(route);
     }
 
+    private void setFlowLimits(Route route, long rateKbps, long burstKbit) {
+        context.engine().requests.setInheritedFlowLimits(route, new MeterLimit(rateKbps, burstKbit));
+    }
+
     private void logRoute(Route route) {
         context.batch()
                 .put(
@@ -158,7 +165,7 @@ final class InheritedRoutes implements RouteTable.Listener {
                         route.label,
                         InheritedRouteRecord.newBuilder()
                                 .setRoute(route.record)
-                                .setRateKbps(route.getRateKbps())
+                                .setFlowRateKbps(route.getFlowLimits().rateKbps()).setFlowBurstKbit(route.getFlowLimits().burstKbit()).setRateKbps(route.getRateKbps())
                                 .setIsAdopted(Objects.requireNonNull(entries.get(route.label))
                                         .isAdopted())
                                 .build());
@@ -290,7 +297,7 @@ final class InheritedRoutes implements RouteTable.Listener {
                         .setLegId(leg.id())
                         .setQueueClass(route.record.getQueueClass())
                         .setIsOverbooked(route.isOverbooked())
-                        .setRateKbps(route.getRateKbps());
+                        .setFlowRateKbps(route.getFlowLimits().rateKbps()).setFlowBurstKbit(route.getFlowLimits().burstKbit()).setRateKbps(route.getRateKbps());
                 if (endsAtEndpoint(leg)) {
                     hop.setEndpoint(route.record.getEndpoint());
                 }

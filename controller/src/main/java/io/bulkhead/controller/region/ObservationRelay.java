@@ -62,9 +62,9 @@ final class ObservationRelay {
         Route route = routes.findRoute(probe.getRouteLabel());
         Session source = route == null ? null : context.children().findSession(route.getSourceDomain());
         if (route != null && source != null) {
+            long nowNs = context.environment().getTimeNs();
             source.getOutbox()
-                    .addProbes(route.issueProbe(
-                            probe.getNonce(), context.environment().getTimeNs()));
+                    .addProbes(probe.hasQueueClass() ? route.issueQueuedProbe(probe.getNonce(), nowNs) : route.issueProbe(probe.getNonce(), nowNs));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.model.MeterLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -26,7 +27,7 @@ final class FakeDataPlane implements DataPlane {
 
     record RouteKey(int boundaryPort, int routeLabel) {}
 
-    record HopRule(int queueClass, long rateKbps, LegStart start) {}
+    record HopRule(int queueClass, MeterLimit limit, LegStart start) {}
 
     record IngressRule(
             int queueClass,
@@ -78,8 +79,8 @@ final class FakeDataPlane implements DataPlane {
     }
 
     @Override
-    public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
-        hops.put(new RouteKey(boundaryPort, routeLabel), new HopRule(queueClass, rateKbps, start));
+    public void putHop(int boundaryPort, int routeLabel, int queueClass, MeterLimit limit, LegStart start) {
+        hops.put(new RouteKey(boundaryPort, routeLabel), new HopRule(queueClass, limit, start));
     }
 
     @Override
@@ -132,6 +133,11 @@ final class FakeDataPlane implements DataPlane {
     @Override
     public void sendProbe(int boundaryPort, int routeLabel, long nonce) {
         sentProbes.add(new RouteKey(boundaryPort, routeLabel));
+    }
+
+    @Override
+    public void sendQueuedProbe(int boundaryPort, int routeLabel, int queueClass, long nonce) {
+        sendProbe(boundaryPort, routeLabel, nonce);
     }
 
     @Override

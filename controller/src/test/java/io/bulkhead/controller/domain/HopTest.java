@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.model.QueueModel;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.LAST_SWITCH;
@@ -101,7 +102,7 @@ class HopTest {
         domain.environment.advanceTime(DomainSettings.DEFAULTS.maxBatchDelayNs());
         domain.controller.step();
         assertThat(domain.environment.countUncommittedAppends()).isOne();
-        assertThat(getHopRule(100).rateKbps()).isEqualTo(50);
+        assertThat(getHopRule(100).limit()).isEqualTo(QueueModel.getHopLimit(50, QueueClasses.STANDARD));
     }
 
     @Test

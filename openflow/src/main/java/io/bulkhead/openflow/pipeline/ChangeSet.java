@@ -2,15 +2,31 @@ package io.bulkhead.openflow.pipeline;
 
 import io.bulkhead.openflow.wire.MessageWriter;
 import io.bulkhead.openflow.wire.MeterMods;
+import io.bulkhead.openflow.wire.MeterStatistics;
 import io.bulkhead.openflow.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Changes to one switch, in phases: an entry needs its meter to exist, an addition precedes the deletion of what it
  * replaces, and deleting a meter deletes the entries that still use it.
  */
 public final class ChangeSet {
+    /** A rule whose meter's counters show whether its sender exceeds the rate. See {@link RateMeter}. */
+    public interface MeteredRule {
+        long getMeterId();
+
+        /** Returns whether a modification must be measured even in a large change set. */
+        boolean isMeasurementDue();
+
+        /** Returns the receiver of a reading that is requested now, before or after the modification. */
+        Consumer<MeterStatistics> startReading(boolean precedesChange);
+    }
+
+    /** More modifications than this are taken for a reroute, which the readings would slow down. */
+    private static final int MAX_MEASURED_COUNT = 16;
+
     private static final byte[] PHASE_BARRIER =
             new MessageWriter(Wire.BARRIER_REQUEST, Wire.HEADER_LENGTH).finishMessage();
 
@@ -18,8 +34,15 @@ public final class ChangeSet {
     final List<byte[]> entryWrites = new ArrayList<>();
     final List<byte[]> entryDeletions = new ArrayList<>();
     final List<byte[]> meterDeletions = new ArrayList<>();
+    final List<MeteredRule> modifiedRules = new ArrayList<>();
 
     ChangeSet() {}
+
+    public List<MeteredRule> selectMeasuredRules() {
+        return modifiedRules.size() <= MAX_MEASURED_COUNT
+                ? modifiedRules
+                : modifiedRules.stream().filter(MeteredRule::isMeasurementDue).toList();
+    }
 
     /** A switch may reorder messages between barriers, so one separates each two phases that have messages. */
     public List<byte[]> toMessages() {

@@ -8,6 +8,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.MeterLimit;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.HopCounter;
@@ -66,6 +68,7 @@ public final class DesiredTables {
     private final StagedRules rules = new StagedRules();
     private final MeterIds meterIds;
     private final TableCapacity capacity;
+    private final RateMeters rateMeters;
     private final Long2ObjectOpenHashMap<Rule> countedEntriesByMeter = new Long2ObjectOpenHashMap<>();
     private long nextSerialNumber;
 
@@ -79,6 +82,7 @@ public final class DesiredTables {
                 fixedMeters.stream().mapToLong(MeterMods::getMeterId).max().orElse(0);
         meterIds = new MeterIds((int) maxFixedMeterId + 1);
         capacity = new TableCapacity(rules, meterIds);
+        rateMeters = new RateMeters(rules, capacity);
         fixedEntries.forEach(entry -> capacity.addDesiredEntries(entry, 1));
         capacity.addDesiredMeters(fixedMeters.size());
         layout.getInteriorPorts().forEach(port -> setPortBlocked(port, false));
@@ -87,6 +91,10 @@ public final class DesiredTables {
 
     public TableCapacity getCapacity() {
         return capacity;
+    }
+
+    public RateMeters getRateMeters() {
+        return rateMeters;
     }
 
     public void putSegment(int label, int nextLabel, int outPort) {
@@ -99,17 +107,17 @@ public final class DesiredTables {
         rules.stage(getLabelKey(SEGMENT_KEYS, 0, label), null);
     }
 
-    public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
+    public void putHop(int boundaryPort, int routeLabel, int queueClass, MeterLimit limit, LegStart start) {
         boolean hadProbeLimit = hasProbeLimit(boundaryPort, routeLabel);
         removeHop(boundaryPort, routeLabel);
-        stageHop(boundaryPort, routeLabel, queueClass, rateKbps, start);
+        stageHop(boundaryPort, routeLabel, queueClass, limit, start);
         if (hadProbeLimit) {
             putProbeLimit(boundaryPort, routeLabel);
         }
     }
 
-    private void stageHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
-        if (rateKbps == DataPlane.DORMANT_RATE) {
+    private void stageHop(int boundaryPort, int routeLabel, int queueClass, MeterLimit limit, LegStart start) {
+        if (limit.equals(DataPlane.DORMANT_LIMIT)) {
             rules.stage(
                     getLabelKey(DORMANT_HOP_KEYS, boundaryPort, routeLabel),
                     new Rule(
@@ -117,18 +125,18 @@ public final class DesiredTables {
                             pipeline.compileDormantHop(boundaryPort, routeLabel, start),
                             null));
         } else {
-            activateHop(boundaryPort, routeLabel, queueClass, rateKbps, start);
+            activateHop(boundaryPort, routeLabel, queueClass, limit, start);
         }
     }
 
     /** The entry overrides a dormant one. */
-    public void activateHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
+    public void activateHop(int boundaryPort, int routeLabel, int queueClass, MeterLimit limit, LegStart start) {
         rules.stage(
                 getLabelKey(HOP_KEYS, boundaryPort, routeLabel),
                 new Rule(
                         new HopId(boundaryPort, routeLabel),
                         pipeline.compileHop(boundaryPort, routeLabel, queueClass, start),
-                        Meters.createHopMeter(rateKbps)));
+                        Meters.createRuleMeter(limit)));
     }
 
     public void removeHop(int boundaryPort, int routeLabel) {
@@ -175,7 +183,7 @@ public final class DesiredTables {
             FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
         return new IngressRules(
                 getIngressKey(match),
-                createIngressRule(match, queueClass, active, Meters.createIngressMeter(rateKbps)),
+                createIngressRule(match, queueClass, active, Meters.createRuleMeter(QueueModel.getFlowLimit(rateKbps))),
                 standby == null ? null : createIngressRule(match, queueClass, standby, null));
     }
 
@@ -380,10 +388,13 @@ public final class DesiredTables {
             capacity.removeRejection(oldRule);
         }
         assignMeterId(key, rule);
+        boolean isLimitChanged = oldRule != null
+                && !Arrays.equals(oldRule.meter, rule.meter)
+                && rateMeters.changeLimit(key, oldRule, rule, changes);
         if (rule.lacksMeterId()) {
             return;
         }
-        if (rule.meter != null && (acceptedRule == null || !Arrays.equals(acceptedRule.meter, rule.meter))) {
+        if (rule.meter != null && (acceptedRule == null || isLimitChanged)) {
             byte[] meter = rule.createMeterMessage();
             changes.meterWrites.add(hasMeter ? ChangeSet.toModification(meter) : meter);
         }

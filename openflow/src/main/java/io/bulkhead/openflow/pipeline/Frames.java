@@ -87,6 +87,17 @@ public final class Frames {
                 .array();
     }
 
+    public static byte[] encodeQueuedProbe(int routeLabel, int queueClass, long nonce) {
+        return ByteBuffer.wrap(encodeProbe(routeLabel, nonce))
+                .put(MacAddress.of(Queues.getMac(Queues.getQueueId(queueClass))).getBytes())
+                .array();
+    }
+
+    /** Returns the queue that the destination address of a controller's {@code frame} selects. */
+    public static int getQueueId(byte[] frame) {
+        return Queues.findQueueId(Wire.readU64(frame, 0) >>> Short.SIZE);
+    }
+
     public static byte[] encodeDormantProbe(int routeLabel, long nonce) {
         return ByteBuffer.wrap(encodeProbe(routeLabel, nonce))
                 .put(SOURCE_ADDRESS_OFFSET, DORMANT_PROBE_MAC.getBytes())
@@ -114,8 +125,11 @@ public final class Frames {
         return HOP_ADDRESS_PREFIX << 40 | (long) boundaryPort << 20 | routeLabel;
     }
 
-    /** Returns the last hop that {@code probe} has passed. {@code probe} must have a nonce. */
+    /** Returns the last hop that {@code probe} has passed. The rest of the frame may be malformed. */
     public static Optional<HopId> decodeLastHop(byte[] probe) {
+        if (probe.length < HEADER_LENGTH) {
+            return Optional.empty();
+        }
         long address = Wire.readU64(probe, SOURCE_ADDRESS_OFFSET) >>> Short.SIZE;
         return address >>> 40 == HOP_ADDRESS_PREFIX
                 ? Optional.of(new HopId((int) (address >>> 20) & 0xfffff, (int) address & 0xfffff))

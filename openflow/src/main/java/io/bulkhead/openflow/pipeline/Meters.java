@@ -1,13 +1,10 @@
 package io.bulkhead.openflow.pipeline;
 
-import com.google.common.math.LongMath;
+import io.bulkhead.model.MeterLimit;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.wire.MeterMods;
-import java.math.RoundingMode;
 
-/**
- * The rates and burst sizes of a switch's meters. A reservation includes the labels, but a meter counts a frame before
- * the switch pushes them, so its rate leaves room for each missing label on frames of the minimum length.
- */
+/** A switch's meters. {@link QueueModel} gives the limits of those of flows and hops. */
 final class Meters {
     private static final long NEIGHBOUR_MESSAGES_PER_SECOND = 1000;
 
@@ -17,46 +14,18 @@ final class Meters {
     /** Above what verification, checks and the latency audit send along one route together. */
     private static final long ROUTE_PROBES_PER_SECOND = 30;
 
-    private static final long MAX_RATE_KBPS = 1_000_000_000;
-    private static final long MIN_FRAME_BYTES = 60;
-    private static final long LABEL_BYTES = 4;
-    private static final long INGRESS_BURST_MS = 100;
-
-    /** Longer than at the ingress, because queues on the way compress bursts. */
-    private static final long HOP_BURST_MS = 200;
-
-    /**
-     * Lets a slow flow send a message of several frames. With {@link #HOP_BURST_MS} it is under 1 s, so the bursts of any
-     * number of routes of at least 16 kbit/s add up to at most 1 s of a link's capacity.
-     */
-    private static final long EXTRA_BURST_MS = 750;
-
-    /** One labelled frame of 1,518 bytes, which a smaller bucket would never pass. */
-    private static final long MIN_EXTRA_BURST_KBIT = 13;
-
-    /** Five full-size frames. */
-    private static final long MAX_EXTRA_INGRESS_BURST_KBIT = 64;
-
-    /** A route's flows and probes share it. */
-    private static final long MAX_EXTRA_HOP_BURST_KBIT = 256;
+    private static final long MAX_BURST_KBIT = 0xffffffffL;
 
     private Meters() {}
 
-    static byte[] createIngressMeter(long reservedKbps) {
-        long rateKbps = subtractLabel(subtractLabel(reservedKbps));
-        return createRuleMeter(
-                rateKbps, INGRESS_BURST_MS, getExtraBurstKbit(reservedKbps, MAX_EXTRA_INGRESS_BURST_KBIT));
-    }
-
-    /** The frame has its route label already, and may get a segment label. */
-    static byte[] createHopMeter(long reservedKbps) {
-        return createRuleMeter(
-                subtractLabel(reservedKbps), HOP_BURST_MS, getExtraBurstKbit(reservedKbps, MAX_EXTRA_HOP_BURST_KBIT));
+    static byte[] createRuleMeter(MeterLimit limit) {
+        return MeterMods.createBitMeter(
+                MeterIds.NO_METER, limit.rateKbps(), Math.min(limit.burstKbit(), MAX_BURST_KBIT));
     }
 
     /** Only counts: no port reaches its rate. */
     static byte[] createCounter(long meterId) {
-        return MeterMods.createBitMeter(meterId, MAX_RATE_KBPS, MAX_RATE_KBPS);
+        return MeterMods.createBitMeter(meterId, QueueModel.MAX_RATE_KBPS, QueueModel.MAX_RATE_KBPS);
     }
 
     static byte[] createNeighbourMeter(int boundaryPortIndex) {
@@ -84,27 +53,5 @@ final class Meters {
 
     static byte[] createRouteProbeMeter() {
         return MeterMods.createPacketMeter(MeterIds.NO_METER, ROUTE_PROBES_PER_SECOND, ROUTE_PROBES_PER_SECOND);
-    }
-
-    /** Rounds down, so that a hop's rate covers the sum of its flows' rates. OpenFlow has no rate below 1 kbit/s. */
-    private static long subtractLabel(long rateKbps) {
-        return Math.max(1, Math.min(rateKbps, MAX_RATE_KBPS) * MIN_FRAME_BYTES / (MIN_FRAME_BYTES + LABEL_BYTES));
-    }
-
-    /** Returns the least rate for which {@link #subtractLabel} gives {@code rateKbps}. */
-    static long addLabel(long rateKbps) {
-        long cappedKbps = Math.min(rateKbps, MAX_RATE_KBPS);
-        return cappedKbps <= 1
-                ? 1
-                : LongMath.divide(cappedKbps * (MIN_FRAME_BYTES + LABEL_BYTES), MIN_FRAME_BYTES, RoundingMode.CEILING);
-    }
-
-    private static long getExtraBurstKbit(long reservedKbps, long maxKbit) {
-        long kbit = Math.min(reservedKbps, MAX_RATE_KBPS) * EXTRA_BURST_MS / 1000;
-        return Math.max(MIN_EXTRA_BURST_KBIT, Math.min(kbit, maxKbit));
-    }
-
-    private static byte[] createRuleMeter(long rateKbps, long burstMs, long extraBurstKbit) {
-        return MeterMods.createBitMeter(MeterIds.NO_METER, rateKbps, rateKbps * burstMs / 1000 + extraBurstKbit);
     }
 }

@@ -39,6 +39,10 @@ final class Pipeline {
     private static final int OVERRIDE_PRIORITY = 101;
     private static final int STANDBY_PRIORITY = 200;
     private static final int ACTIVE_PRIORITY = 201;
+    private static final int FILTER_PRIORITY = 300;
+
+    /** The first 20 bits of an LLC/SNAP header. */
+    private static final int SNAP_LABEL = 0xaaaa0;
 
     /** A packet can match one flow by its source port and another by its destination port, so priorities differ. */
     private static final int SOURCE_PORT_PRIORITY_OFFSET = -2;
@@ -75,6 +79,16 @@ final class Pipeline {
 
     /** Compiles the entries and meters that depend only on the inventory. */
     void compileFixedState(Consumer<byte[]> entries, Consumer<byte[]> meters) {
+        // Other entries match a tagged frame by its inner EtherType, and the tag could choose its queue.
+        entries.accept(new EntryWriter(PORT_TABLE, FILTER_PRIORITY, 0)
+                .matchAnyVlanTag()
+                .drop());
+        // Open vSwitch pushes a label behind a SNAP header, which the next switch would take for a probe's label.
+        entries.accept(new EntryWriter(LABEL_TABLE, FILTER_PRIORITY, 0)
+                .match(Field.ETH_TYPE, MPLS)
+                .match(Field.MPLS_LABEL, SNAP_LABEL)
+                .match(Field.MPLS_BOS, 1)
+                .drop());
         for (int port : layout.getInteriorPorts()) {
             if (!layout.getBoundaryPorts().isEmpty()) {
                 entries.accept(compileOutput(port));

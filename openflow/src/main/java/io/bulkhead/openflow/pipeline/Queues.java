@@ -3,8 +3,7 @@ package io.bulkhead.openflow.pipeline;
 import io.bulkhead.model.QueueClasses;
 
 /**
- * The output queues of a link, which serves a lower ID first. Queue 0 is the default, and so carries BFD and the
- * controllers' frames.
+ * The output queues of a link, which serves a lower ID first. Queue 0 carries BFD and the controllers' frames.
  *
  * <p>A frame carries its queue in the destination MAC address. The MPLS traffic class marks probes, and OpenFlow 1.3
  * cannot set a part of it, so it would take two entries for each hop.
@@ -29,5 +28,10 @@ public final class Queues {
     /** Returns the destination address of the frames in queue {@code queueId}: 06:42:48:00:01:{@code queueId}. */
     public static long getMac(int queueId) {
         return FIRST_MAC + queueId;
+    }
+
+    /** Returns 0 for an address that is no queue's. */
+    static int findQueueId(long mac) {
+        return mac > FIRST_MAC && mac < FIRST_MAC + COUNT ? (int) (mac - FIRST_MAC) : 0;
     }
 }

@@ -21,6 +21,10 @@ final class Rule {
 
         /** A packet-out bypasses the tables, so an exit counter's meter misses the probes. */
         long sentProbeCount;
+
+        /** Null until the limit of the rule's meter changes. */
+        @Nullable
+        RateMeter rateMeter;
     }
 
     final RuleId id;
@@ -61,7 +65,10 @@ final class Rule {
     }
 
     byte[] createMeterMessage() {
-        byte[] message = Wire.copyMessage(requireNonNull(meter));
+        byte[] message = Wire.copyMessage(
+                state.rateMeter == null
+                        ? requireNonNull(meter)
+                        : Meters.createRuleMeter(state.rateMeter.getAppliedLimit()));
         MeterMods.setMeterId(message, state.meterId);
         Wire.setXid(message, ChangeXids.fromRule(this));
         return message;

@@ -6,6 +6,7 @@ import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.HopRule;
@@ -125,7 +126,7 @@ final class RuleDecoder {
                         boundaryPort.getNumber(),
                         label,
                         actions.queueClass,
-                        getLabelledRateKbps(entry),
+                        QueueModel.estimateReservationKbps(getMeteredRateKbps(entry)),
                         createStart(actions)));
             } else if (source != null && FlowMods.getTable(entry) == Pipeline.PORT_TABLE) {
                 addIngressEntry(source, entry);
@@ -163,7 +164,8 @@ final class RuleDecoder {
         if (standby != null && FlowMods.getCookie(standby) != FlowMods.getCookie(active)) {
             entries.add(new IngressEntry(FlowMods.getCookie(standby), createStart(new Actions(standby))));
         }
-        return new IngressRule(match, actions.queueClass, Meters.addLabel(getLabelledRateKbps(active)), entries);
+        return new IngressRule(
+                match, actions.queueClass, QueueModel.getMinBandwidthKbps(getMeteredRateKbps(active)), entries);
     }
 
     private LegStart createStart(Actions actions) {
@@ -172,8 +174,8 @@ final class RuleDecoder {
         return new LegStart(actions.getLabel(0), endpoint, actions.getLabel(1), actions.outPort);
     }
 
-    private long getLabelledRateKbps(byte[] entry) {
-        return Meters.addLabel(ratesByMeter.get(FlowMods.findMeterId(entry)));
+    private long getMeteredRateKbps(byte[] entry) {
+        return ratesByMeter.get(FlowMods.findMeterId(entry));
     }
 
     private static int findValue(Field field, byte[] entry) {

@@ -6,6 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.pipeline.DesiredTables;
@@ -146,13 +147,13 @@ final class DomainDataPlane implements DataPlane {
     }
 
     @Override
-    public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
-        editBoundaryTables(boundaryPort).putHop(boundaryPort, routeLabel, queueClass, rateKbps, start);
+    public void putHop(int boundaryPort, int routeLabel, int queueClass, MeterLimit limit, LegStart start) {
+        editBoundaryTables(boundaryPort).putHop(boundaryPort, routeLabel, queueClass, limit, start);
     }
 
     @Override
-    public void activateHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
-        editBoundaryTables(boundaryPort).activateHop(boundaryPort, routeLabel, queueClass, rateKbps, start);
+    public void activateHop(int boundaryPort, int routeLabel, int queueClass, MeterLimit limit, LegStart start) {
+        editBoundaryTables(boundaryPort).activateHop(boundaryPort, routeLabel, queueClass, limit, start);
     }
 
     @Override
@@ -225,6 +226,11 @@ final class DomainDataPlane implements DataPlane {
     @Override
     public void sendProbe(int boundaryPort, int routeLabel, long nonce) {
         sendProbeFrame(boundaryPort, routeLabel, Frames.encodeProbe(routeLabel, nonce));
+    }
+
+    @Override
+    public void sendQueuedProbe(int boundaryPort, int routeLabel, int queueClass, long nonce) {
+        sendProbeFrame(boundaryPort, routeLabel, Frames.encodeQueuedProbe(routeLabel, queueClass, nonce));
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.PortCounters;
 import io.bulkhead.openflow.SwitchCapacity;
+import io.bulkhead.openflow.pipeline.ChangeSet;
 import io.bulkhead.openflow.pipeline.ChangeXids;
 import io.bulkhead.openflow.pipeline.DesiredTables;
 import io.bulkhead.openflow.pipeline.Difference;
@@ -56,6 +57,7 @@ final class ManagedSwitch implements SessionHandler {
     private final Term term;
     private final SwitchMonitor monitor;
     private final CounterReader counterReader;
+    private final MeterReader meterReader = new MeterReader();
     private final SwitchAuditor auditor;
     private final CapacityMonitor capacityMonitor;
     private final BarrierQueue barriers = new BarrierQueue();
@@ -118,7 +120,8 @@ final class ManagedSwitch implements SessionHandler {
     /** Commits the staged changes, and counts them. In any phase but WRITING, the coming comparison will find them. */
     int commitChanges(Flush flush, boolean confirmsGeneration) {
         closeChanges();
-        List<byte[]> changes = tables.commit().toMessages();
+        ChangeSet changeSet = tables.commit();
+        List<byte[]> changes = changeSet.toMessages();
         // A rule without a meter ID has no message, but its rejection is reported at a barrier reply.
         if (!changes.isEmpty()
                 || confirmsGeneration
@@ -128,7 +131,7 @@ final class ManagedSwitch implements SessionHandler {
             holdFlush(flush);
             if (phase == Phase.WRITING) {
                 sendGeneration();
-                getSession().sendAll(changes);
+                meterReader.sendChanges(getSession(), changeSet, changes);
                 barriers.sendBarrier(getSession());
             }
             auditor.recordChanges(changes);
@@ -143,11 +146,12 @@ final class ManagedSwitch implements SessionHandler {
     /** As {@link #commitChanges}, which the next flush must call to confirm them. */
     int sendChanges() {
         closeChanges();
-        List<byte[]> changes = tables.commit().toMessages();
+        ChangeSet changeSet = tables.commit();
+        List<byte[]> changes = changeSet.toMessages();
         needsBarrier = true;
         if (phase == Phase.WRITING) {
             sendGeneration();
-            getSession().sendAll(changes);
+            meterReader.sendChanges(getSession(), changeSet, changes);
             hasOpenChanges = !changes.isEmpty();
         }
         auditor.recordChanges(changes);
@@ -233,6 +237,7 @@ final class ManagedSwitch implements SessionHandler {
         closeChanges();
         monitor.onTick();
         sendGeneration();
+        reviewMeters();
         if (session == null || phase == Phase.WAITING_FOR_ADOPTION) {
             if (remainingConnectTicks > 0 && --remainingConnectTicks == 0) {
                 reportUnavailable(session == null ? "is not connected" : "has rules that lead to an unread switch");
@@ -254,6 +259,23 @@ final class ManagedSwitch implements SessionHandler {
         }
     }
 
+    /** In any phase but WRITING, the coming comparison will find the changes. */
+    private void reviewMeters() {
+        ChangeSet changeSet = tables.getRateMeters().advanceTime(SwitchDriver.TICK_INTERVAL_MS);
+        if (phase != Phase.WRITING) {
+            return;
+        }
+        List<byte[]> changes = changeSet.toMessages();
+        if (!changes.isEmpty()) {
+            meterReader.sendChanges(getSession(), changeSet, changes);
+            barriers.sendBarrier(getSession());
+            auditor.recordChanges(changes);
+        }
+        tables.getRateMeters()
+                .listThrottledRules()
+                .forEach(rule -> meterReader.requestReading(getSession(), rule, false));
+    }
+
     /** A synchronization writes the rejected rules again. The delay lets the listener withdraw them first. */
     private void reportCapacity() {
         SwitchCapacity capacity = tables.getCapacity().evaluateErrors();
@@ -268,7 +290,7 @@ final class ManagedSwitch implements SessionHandler {
 
     @Override
     public void onMessage(byte[] message) {
-        if (counterReader.handleReply(message)) {
+        if (counterReader.handleReply(message) || meterReader.handleReply(message)) {
             return;
         }
         switch (Wire.getType(message)) {
@@ -318,6 +340,7 @@ final class ManagedSwitch implements SessionHandler {
         remainingRetryTicks = 0;
         barriers.cancelBarriers();
         counterReader.cancelRequests();
+        meterReader.cancelRequests();
         tables.getCapacity().discardErrors();
     }
 
@@ -411,6 +434,7 @@ final class ManagedSwitch implements SessionHandler {
 
     private void writeDifference(TableRead actual) {
         tables.adoptMeterIds(actual.entries);
+        tables.getRateMeters().adoptMeters(actual.meters);
         Difference difference = tables.compareWith(actual.entries, actual.meters);
         if (difference.startsLegs() && !term.takeover().canStartLegs()) {
             phase = Phase.WAITING_FOR_SEGMENTS;

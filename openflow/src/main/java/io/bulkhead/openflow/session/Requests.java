@@ -2,6 +2,7 @@ package io.bulkhead.openflow.session;
 
 import static io.bulkhead.openflow.wire.Wire.FACTORY;
 
+import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.wire.MessageWriter;
 import io.bulkhead.openflow.wire.PacketMessages;
 import io.bulkhead.openflow.wire.Wire;
@@ -68,7 +69,7 @@ final class Requests {
     }
 
     static byte[] createPacketOut(int switchPort, byte[] frame) {
-        byte[] message = PacketMessages.createPacketOut(switchPort, frame);
+        byte[] message = PacketMessages.createPacketOut(switchPort, Frames.getQueueId(frame), frame);
         Wire.setXid(message, UNTRACKED_XID);
         return message;
     }

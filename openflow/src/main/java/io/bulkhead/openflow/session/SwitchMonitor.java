@@ -125,13 +125,17 @@ final class SwitchMonitor {
 
     void reportFrame(byte[] packetIn) {
         byte[] frame = PacketMessages.getFrame(packetIn);
+        // Only a neighbour's messages come from the first table. A probe uses up its meter even if it cannot be
+        // decoded.
+        if (PacketMessages.getTable(packetIn) != 0) {
+            Frames.decodeLastHop(frame).ifPresent(onProbe);
+        }
         OptionalLong nonce = Frames.decodeProbeNonce(frame);
         if (nonce.isPresent()) {
             if (Frames.isLinkToken(frame)) {
                 listener.onLinkToken(
                         layout.getEntry().getNumber(), PacketMessages.getInPort(packetIn), nonce.getAsLong());
             } else {
-                Frames.decodeLastHop(frame).ifPresent(onProbe);
                 listener.onProbe(nonce.getAsLong());
             }
             return;

@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.session;
 
+import io.bulkhead.model.QueueModel;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -11,7 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
  */
 final class Takeover {
     /** Lets packets leave the old legs, and switches flush their caches. */
-    private static final int DRAIN_TICKS = SwitchDriver.toTicks(1500);
+    private static final int DRAIN_TICKS = SwitchDriver.toTicks(QueueModel.DRAIN_MS);
 
     private final IntSet switchesWithoutSegments;
     private final IntSet switchesWithOldEntries;

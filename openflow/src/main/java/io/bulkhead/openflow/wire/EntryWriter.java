@@ -12,6 +12,7 @@ public final class EntryWriter {
     private static final int NO_OFFSET = -1;
     private static final int WHOLE_FRAME = 0xffff;
     private static final int MPLS_ETHER_TYPE = 0x8847;
+    private static final int VLAN_PRESENT = 0x1000;
 
     // Instruction types.
     private static final int GOTO_TABLE = 1;
@@ -39,6 +40,11 @@ public final class EntryWriter {
 
     public EntryWriter match(Field field, long value) {
         field.writeTo(writer, value);
+        return this;
+    }
+
+    public EntryWriter matchAnyVlanTag() {
+        Field.VLAN_VID.writeMaskedTo(writer, VLAN_PRESENT, VLAN_PRESENT);
         return this;
     }
 

@@ -7,6 +7,7 @@ public enum Field {
     ETH_DST(3, 6),
     ETH_SRC(4, 6),
     ETH_TYPE(5, 2),
+    VLAN_VID(6, 2),
     IP_PROTO(10, 1),
     IPV4_SRC(11, 4),
     IPV4_DST(12, 4),
@@ -26,6 +27,8 @@ public enum Field {
     /** A header holds the class, the field's number, a mask flag and, in its last byte, the value's length. */
     static final int HEADER_LENGTH = 4;
 
+    private static final int MASK_FLAG = 1 << 8;
+
     private final long header;
     private final int length;
 
@@ -36,6 +39,12 @@ public enum Field {
 
     void writeTo(MessageWriter writer, long value) {
         writer.writeU32(header).writeUnsigned(value, length);
+    }
+
+    void writeMaskedTo(MessageWriter writer, long value, long mask) {
+        writer.writeU32((header | MASK_FLAG) + length)
+                .writeUnsigned(value, length)
+                .writeUnsigned(mask, length);
     }
 
     /** Returns this field's exact value in the match at {@code matchOffset}, or -1 if it has none. */

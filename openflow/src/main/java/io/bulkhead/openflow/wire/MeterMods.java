@@ -40,6 +40,11 @@ public final class MeterMods {
         return meter.length < BANDS_OFFSET + BAND_LENGTH ? 0 : Wire.readU32(meter, BANDS_OFFSET + Integer.BYTES);
     }
 
+    /** Returns the burst size of the meter's first band, or 0 if it has none. */
+    public static long findBurst(byte[] meter) {
+        return meter.length < BANDS_OFFSET + BAND_LENGTH ? 0 : Wire.readU32(meter, BANDS_OFFSET + 2 * Integer.BYTES);
+    }
+
     public static void setMeterId(byte[] meter, long meterId) {
         Wire.writeU32(meter, METER_ID_OFFSET, meterId);
     }

@@ -5,6 +5,7 @@ public final class MeterStatistics {
     private static final int LENGTH_OFFSET = 4;
     private static final int PACKET_COUNT_OFFSET = 16;
     private static final int BYTE_COUNT_OFFSET = 24;
+    private static final int DURATION_OFFSET = 32;
     private static final int BANDS_OFFSET = 40;
     private static final int BAND_LENGTH = 16;
 
@@ -36,9 +37,23 @@ public final class MeterStatistics {
 
     /** Returns the number of packets that no band dropped. */
     public long getPassedPacketCount() {
-        long count = Wire.readU64(reply, offset + PACKET_COUNT_OFFSET);
+        return subtractDropped(Wire.readU64(reply, offset + PACKET_COUNT_OFFSET), 0);
+    }
+
+    public long getPassedByteCount() {
+        return subtractDropped(getByteCount(), Long.BYTES);
+    }
+
+    /** Returns the time since the meter's creation. */
+    public long getAgeNs() {
+        return Wire.readU32(reply, offset + DURATION_OFFSET) * 1_000_000_000
+                + Wire.readU32(reply, offset + DURATION_OFFSET + Integer.BYTES);
+    }
+
+    private long subtractDropped(long totalCount, int offsetInBand) {
+        long count = totalCount;
         for (int band = offset + BANDS_OFFSET; band + BAND_LENGTH <= offset + length; band += BAND_LENGTH) {
-            count -= Wire.readU64(reply, band);
+            count -= Wire.readU64(reply, band + offsetInBand);
         }
         return count;
     }

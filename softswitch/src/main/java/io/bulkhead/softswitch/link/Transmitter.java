@@ -1,5 +1,6 @@
 package io.bulkhead.softswitch.link;
 
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.softswitch.pipeline.Frame;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -13,7 +14,7 @@ final class Transmitter {
     private static final long MIN_QUEUE_NS = 100_000_000;
 
     /** What a queue other than the default one holds in addition, for the simultaneous bursts of many meters. */
-    private static final long BURST_BUFFER_NS = 1_000_000_000;
+    private static final long BURST_BUFFER_NS = QueueModel.BUFFER_MS * 1_000_000;
 
     private static final class OutputQueue {
         final ArrayDeque<Frame> frames = new ArrayDeque<>();

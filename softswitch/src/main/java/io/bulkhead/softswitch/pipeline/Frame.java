@@ -23,6 +23,10 @@ public final class Frame {
     static final int PROTOCOL_TCP = 6;
     static final int PROTOCOL_UDP = 17;
 
+    private static final int ETH_TYPE_VLAN = 0x8100;
+    private static final int ETH_TYPE_SERVICE_VLAN = 0x88a8;
+    private static final int VLAN_TAG_LENGTH = 4;
+    private static final int VLAN_PRESENT = 0x1000;
     private static final int ETH_TYPE_OFFSET = 12;
     private static final int LABEL_LENGTH = 4;
     private static final int HEADROOM = 3 * LABEL_LENGTH;
@@ -167,7 +171,17 @@ public final class Frame {
         } else if (hasArpPacket()) {
             key[2] = readField(HeaderField.ARP_SPA) << 32 | readField(HeaderField.ARP_TPA);
             key[5] = readField(HeaderField.ARP_OP) << 32;
+        } else if (hasVlanTag()) {
+            // Unlike the specification, the key has no field of the tagged payload.
+            key[5] = (long) (VLAN_PRESENT | (getShort(ETHERNET_HEADER_LENGTH) & (VLAN_PRESENT - 1)))
+                    << Field.VLAN_VID.shift;
         }
+    }
+
+    private boolean hasVlanTag() {
+        int ethType = getEthType();
+        return (ethType == ETH_TYPE_VLAN || ethType == ETH_TYPE_SERVICE_VLAN)
+                && getLength() >= ETHERNET_HEADER_LENGTH + VLAN_TAG_LENGTH;
     }
 
     private void extractIpv4Fields() {

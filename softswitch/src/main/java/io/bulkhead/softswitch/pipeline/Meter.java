@@ -61,7 +61,7 @@ public final class Meter {
         configure(meterMod, nowNs);
     }
 
-    /** Keeps the counters and the tokens already used, so that a modification neither drops nor admits a burst. */
+    /** Keeps the counters. As on Open vSwitch, a modification fills the bucket. */
     void configure(byte[] meterMod, long nowNs) throws OpenFlowException {
         checkBand(meterMod);
         int newFlags = Bytes.readU16(meterMod, FLAGS_OFFSET);
@@ -81,9 +81,8 @@ public final class Meter {
         flags = newFlags;
         rate = newRate;
         burstSize = newBurstSize;
-        double newCapacity = (double) (hasBurst ? burstSize : rate);
-        tokens = Math.min(newCapacity, tokens + Math.max(0, newCapacity - capacity));
-        capacity = newCapacity;
+        capacity = (double) (hasBurst ? burstSize : rate);
+        tokens = capacity;
     }
 
     private static void checkBand(byte[] meterMod) throws OpenFlowException {

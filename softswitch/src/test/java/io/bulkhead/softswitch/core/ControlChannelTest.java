@@ -62,7 +62,6 @@ import org.projectfloodlight.openflow.types.DatapathId;
 import org.projectfloodlight.openflow.types.OFBufferId;
 import org.projectfloodlight.openflow.types.OFGroup;
 import org.projectfloodlight.openflow.types.OFPort;
-import org.projectfloodlight.openflow.types.OFVlanVidMatch;
 import org.projectfloodlight.openflow.types.TableId;
 import org.projectfloodlight.openflow.types.U32;
 import org.projectfloodlight.openflow.types.U64;
@@ -245,13 +244,12 @@ final class ControlChannelTest {
     static Stream<Arguments> listInvalidRequests() {
         Match labelWithoutEthType =
                 FACTORY.buildMatch().setExact(MatchField.MPLS_LABEL, U32.of(1)).build();
-        Match vlan = FACTORY.buildMatch()
-                .setExact(MatchField.VLAN_VID, OFVlanVidMatch.ofVlan(1))
-                .build();
+        Match unsupported =
+                FACTORY.buildMatch().setExact(MatchField.TUNNEL_ID, U64.of(1)).build();
         Match port = matchPort(1);
         return Stream.of(
                 Arguments.of(buildEntry(0, 1, labelWithoutEthType).build(), "BAD_PREREQ"),
-                Arguments.of(buildEntry(0, 1, vlan).build(), "BAD_FIELD"),
+                Arguments.of(buildEntry(0, 1, unsupported).build(), "BAD_FIELD"),
                 Arguments.of(buildEntry(0, 1, matchLabel(1 << 20)).build(), "BAD_VALUE"),
                 Arguments.of(buildEntry(99, 1, port).build(), "BAD_TABLE_ID"),
                 Arguments.of(buildEntry(0, 1, port).setHardTimeout(1).build(), "BAD_TIMEOUT"),

@@ -280,14 +280,16 @@ final class ForwardingTest {
         assertThat(countAdmittedFrames(20)).isEqualTo(2);
 
         fixture.install(createPacketMeter(OFMeterModCommand.MODIFY, 5, 10, 7));
-        assertThat(countAdmittedFrames(20)).isEqualTo(3);
+        assertThat(countAdmittedFrames(20))
+                .as("a modification fills the bucket")
+                .isEqualTo(7);
 
         OFMeterStats statistics = fixture.controller
                 .request(FACTORY.buildMeterStatsRequest().setMeterId(5).build(), OFMeterStatsReply.class)
                 .getEntries()
                 .get(0);
         assertThat(statistics.getPacketInCount()).isEqualTo(U64.of(60));
-        assertThat(statistics.getBandStats().get(0).getPacketBandCount()).isEqualTo(U64.of(51));
+        assertThat(statistics.getBandStats().get(0).getPacketBandCount()).isEqualTo(U64.of(47));
     }
 
     @Test

@@ -63,7 +63,7 @@ final class FabricTest {
     void sendsLowestQueueFirstAndLimitsEachQueueSeparately() throws OpenFlowException {
         createFabrics(1);
         putEntry(0, 2, applyActions(FACTORY.actions().setQueue(2), outputTo(1)));
-        sendFrames(2000, 1000);
+        sendFrames(7000, 1000);
         int dropCount = drops.size();
         putEntry(0, 2, applyActions(FACTORY.actions().setQueue(1), outputTo(1)));
 

@@ -1,5 +1,9 @@
 package io.bulkhead.controller.parent.operations;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.bulkhead.replication.TokenBucket;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
@@ -18,29 +22,50 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** Sends a probe along each route of a flow, for a trace. A lost probe is only reported: it fails no route. */
+/**
+ * Sends a probe along each route of a flow, for a trace. A lost probe is only reported: it fails no route. Probes share the
+ * route's meters with its data, so frequent traces wait for the route's next probe, and share it.
+ */
 final class FlowProber {
     private static final long RESEND_INTERVAL_NS = 250 * Timing.MS;
 
-    private record Trace(
-            List<Path> paths, ProbeResults.Builder results, long startNs, Consumer<ProbeResults> onResult) {
-        boolean isAwaited(int pathIndex) {
-            return results.getPaths(pathIndex).getResult() == ProbedPath.Result.LOST;
+    /** Traces get a quarter of the probes' burst and half of their rate. */
+    private static final int PROBE_BURST_COUNT = QueueModel.PROBE_BURST_COUNT / 4;
+
+    private static final long PROBE_INTERVAL_NS = 2 * QueueModel.PROBE_INTERVAL_NS;
+
+    private record Trace(List<TracedPath> paths, ProbeResults.Builder results, Consumer<ProbeResults> onResult) {}
+
+    private static final class TracedPath {
+        final ProbedPath.Builder result;
+        boolean isProbed;
+        boolean isOver;
+
+        /** When its first probe was sent. */
+        long probedNs;
+
+        TracedPath(ProbedPath.Builder result) {
+            this.result = result;
         }
     }
 
-    private record SentProbe(Trace trace, int pathIndex, Route route) {}
+    private static final class TracedRoute {
+        final TokenBucket probeLimit = new TokenBucket(PROBE_BURST_COUNT, PROBE_INTERVAL_NS);
+        final List<TracedPath> paths = new ArrayList<>();
+        long probedNs;
+    }
+
+    private record SentProbe(Route route, List<TracedPath> paths) {}
 
     private final Environment environment;
     private final Children children;
     private final List<Trace> traces = new ArrayList<>();
+    private final Map<Route, TracedRoute> routes = new LinkedHashMap<>();
     private final Long2ObjectMap<SentProbe> probesByNonce = new Long2ObjectLinkedOpenHashMap<>();
-    private long resentNs;
 
     FlowProber(Environment environment, Children children) {
         this.environment = environment;
         this.children = children;
-        resentNs = environment.getTimeNs();
     }
 
     int getCount() {
@@ -50,26 +75,38 @@ final class FlowProber {
     void startTrace(Flow flow, Consumer<ProbeResults> onResult) {
         ProbeResults.Builder results =
                 ProbeResults.newBuilder().setSource(flow.getSpec().getSource());
-        Trace trace = new Trace(List.copyOf(flow.getPaths()), results, environment.getTimeNs(), onResult);
+        Trace trace = new Trace(new ArrayList<>(), results, onResult);
         traces.add(trace);
-        for (Path path : trace.paths()) {
-            ProbedPath.Builder probed = ProbedPath.newBuilder().setPath(path.getRecord());
+        for (Path path : flow.getPaths()) {
+            ProbedPath.Builder probed = results.addPathsBuilder().setPath(path.getRecord());
             if (path.route != null
                     && !path.route.isInherited
                     && children.getSource(flow).getSession() != null) {
-                long nonce = path.route.createNonce(environment.getRandom());
-                probesByNonce.put(nonce, new SentProbe(trace, results.getPathsCount(), path.route));
-                sendProbe(nonce, path.route);
-                probed.setResult(ProbedPath.Result.LOST);
+                TracedPath tracedPath = new TracedPath(probed.setResult(ProbedPath.Result.LOST));
+                trace.paths().add(tracedPath);
+                TracedRoute traced = routes.computeIfAbsent(path.route, unused -> new TracedRoute());
+                traced.paths.add(tracedPath);
+                sendProbeIfDue(path.route, traced, environment.getTimeNs());
             }
-            results.addPaths(probed);
         }
     }
 
-    private void sendProbe(long nonce, Route route) {
+    private void sendProbeIfDue(Route route, TracedRoute traced, long nowNs) {
+        boolean isDue = traced.paths.stream()
+                .anyMatch(path -> !path.isProbed || nowNs - traced.probedNs >= RESEND_INTERVAL_NS);
+        if (!isDue || !traced.probeLimit.tryAcquire(nowNs)) {
+            return;
+        }
+        traced.probedNs = nowNs;
+        for (TracedPath path : traced.paths) {
+            path.probedNs = path.isProbed ? path.probedNs : nowNs;
+            path.isProbed = true;
+        }
         Session session = children.findSession(route.getSourceDomain());
         if (session != null && route.isInUse()) {
-            session.getOutbox().addProbes(route.issueProbe(nonce, environment.getTimeNs()));
+            long nonce = route.createNonce(environment.getRandom());
+            probesByNonce.put(nonce, new SentProbe(route, List.copyOf(traced.paths)));
+            session.getOutbox().addProbes(route.issueProbe(nonce, nowNs));
         }
     }
 
@@ -77,26 +114,34 @@ final class FlowProber {
         SentProbe probe = probesByNonce.get(nonce);
         if (probe != null && probe.route().domains[probe.route().links.length] == child.number) {
             probesByNonce.remove(nonce);
-            probe.trace().results().getPathsBuilder(probe.pathIndex()).setResult(ProbedPath.Result.DELIVERED);
+            for (TracedPath path : probe.paths()) {
+                path.result.setResult(ProbedPath.Result.DELIVERED);
+                path.isOver = true;
+            }
         }
     }
 
-    /** Ends the traces that are complete or timed out, and repeats the probes of the others. */
+    /** Ends the traces that are complete or timed out, and sends the probes of the others. */
     void advanceTraces(long nowNs) {
-        Predicate<Trace> isExpired =
-                trace -> nowNs - trace.startNs() > environment.getSettings().deadlineNs();
-        probesByNonce.values().removeIf(probe -> isExpired.test(probe.trace()));
+        routes.forEach((route, traced) -> {
+            for (TracedPath path : traced.paths) {
+                path.isOver |= path.isProbed && nowNs - path.probedNs > environment.getSettings().deadlineNs();
+            }
+            traced.paths.removeIf(path -> path.isOver);
+            sendProbeIfDue(route, traced, nowNs);
+        });
+        routes.values().removeIf(traced -> traced.paths.isEmpty() && traced.probeLimit.isFull(nowNs));
+        probesByNonce.values().removeIf(probe -> areOver(probe.paths()));
         traces.removeIf(trace -> {
-            boolean isOver = isExpired.test(trace)
-                    || IntStream.range(0, trace.paths().size()).noneMatch(trace::isAwaited);
+            boolean isOver = areOver(trace.paths());
             if (isOver) {
                 trace.onResult().accept(trace.results().build());
             }
             return isOver;
         });
-        if (nowNs - resentNs >= RESEND_INTERVAL_NS) {
-            resentNs = nowNs;
-            probesByNonce.forEach((nonce, probe) -> sendProbe(nonce, probe.route()));
-        }
+    }
+
+    private static boolean areOver(List<TracedPath> paths) {
+        return paths.stream().allMatch(path -> path.isOver);
     }
 }

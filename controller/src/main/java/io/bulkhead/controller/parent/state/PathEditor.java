@@ -1,5 +1,10 @@
 package io.bulkhead.controller.parent.state;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import io.bulkhead.model.QueueModel;
+import io.bulkhead.model.MeterLimit;
 import com.google.common.base.Preconditions;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.PathRecord;
@@ -15,11 +20,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The transitions of paths, routes and commits. Only the update engine has one. */
 public final class PathEditor {
+    private record DrainingPath(Path path, long dueNs) {}
+
     private final RouteTable routes;
     private final Counters counters;
     private final LongSupplier clock;
     private final Reservations reservations;
+    private final long drainNs;
     private final DelayQueue<Path> drainingPaths;
+
+    /** The draining paths whose latency exceeds {@link #drainNs}. */
+    private final Queue<DrainingPath> longPaths = new PriorityQueue<>(Comparator.comparingLong(DrainingPath::dueNs));
 
     /** Failed routes that an unanswered commit names. */
     private final List<Route> namedFailedRoutes = new ArrayList<>();
@@ -31,6 +42,7 @@ public final class PathEditor {
         this.routes = routes;
         this.counters = counters;
         reservations = new Reservations(routes, ledger);
+        this.drainNs = drainNs;
         drainingPaths = new DelayQueue<>(drainNs);
     }
 
@@ -166,13 +178,18 @@ public final class PathEditor {
         leaveState(path, PathState.BROKEN);
     }
 
-    /** Has the path released once the packets that are on it have arrived. */
+    /** Has the path released after its latency. The hops' retained bursts pass the packets that are still queued then. */
     public void drainPath(Path path) {
         if (path.route == null) {
             releasePath(path);
         } else {
             leaveState(path, PathState.DRAINING);
-            drainingPaths.add(path, clock.getAsLong());
+            long latencyNs = QueueModel.getDrainedLatencyNs(path.getRecord().getLatencyUs());
+            if (latencyNs > drainNs) {
+                longPaths.add(new DrainingPath(path, clock.getAsLong() + latencyNs));
+            } else {
+                drainingPaths.add(path, clock.getAsLong());
+            }
         }
     }
 
@@ -251,6 +268,11 @@ public final class PathEditor {
         reservations.setInheritedRate(route, rateKbps, isOverbooked);
     }
 
+    /** Accompanies {@link #setInheritedRate}. */
+    public void setInheritedFlowLimits(Route route, MeterLimit flowLimits) {
+        reservations.setInheritedLoad(route, route.rateKbps, flowLimits);
+    }
+
     /** Replaces an inherited route by one that has all its hops and further ones. Its paths keep their versions and states. */
     public Route extendInheritedRoute(Route route, RouteRecord record, long nowNs) {
         List<Runnable> restorers = new ArrayList<>();
@@ -274,6 +296,7 @@ public final class PathEditor {
         routes.markClean(route);
         Route extended = addInheritedRoute(record, nowNs);
         setInheritedRate(extended, rateKbps, false);
+        setInheritedFlowLimits(extended, route.flowLimits);
         restorers.forEach(Runnable::run);
         return extended;
     }
@@ -317,6 +340,9 @@ public final class PathEditor {
 
     public void releaseDuePaths(long nowNs) {
         drainingPaths.drainDue(nowNs, this::releasePath);
+        while (!longPaths.isEmpty() && longPaths.element().dueNs() <= nowNs) {
+            releasePath(longPaths.remove().path());
+        }
         namedFailedRoutes.removeIf(this::releaseUnnamedRoute);
     }
 

@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent.state;
 
+import io.bulkhead.model.QueueModel;
+import io.bulkhead.model.MeterLimit;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -72,13 +74,21 @@ final class Reservations {
     }
 
     void setInheritedRate(Route route, long rateKbps, boolean isOverbooked) {
-        ledger.reserve(route.links, rateKbps - route.rateKbps);
-        route.rateKbps = rateKbps;
+        setInheritedLoad(route, rateKbps, route.flowLimits);
         route.isOverbooked = isOverbooked;
         routes.markDirty(route);
         if (rateKbps == 0) {
             routes.removeRoute(route);
         }
+    }
+
+    void setInheritedLoad(Route route, long rateKbps, MeterLimit flowLimits) {
+        ledger.reserve(
+                route.links,
+                QueueModel.getReservedKbps(rateKbps, flowLimits)
+                        - QueueModel.getReservedKbps(route.rateKbps, route.flowLimits));
+        route.rateKbps = rateKbps;
+        route.flowLimits = flowLimits;
     }
 
     /** Adds or subtracts what the path needs beyond its flow's other paths, and returns whether another route shares a link. */
@@ -93,6 +103,9 @@ final class Reservations {
             }
         }
         route.rateKbps += (long) sign * routeKbps;
+        MeterLimit limit = QueueModel.getFlowLimit(path.bandwidthKbps)
+                .subtract(QueueModel.getFlowLimit(path.bandwidthKbps - routeKbps));
+        route.flowLimits = sign > 0 ? route.flowLimits.add(limit) : route.flowLimits.subtract(limit);
         boolean isOverlapping = false;
         for (int link : route.links) {
             int sharedKbps = hasOtherRoute ? findSharedKbps(path, link) : 0;

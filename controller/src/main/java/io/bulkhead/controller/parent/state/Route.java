@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.state;
 
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.controller.ProbeNonces;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hop;
@@ -75,6 +76,9 @@ public final class Route {
 
     /** The sum of the bandwidths of its flows. */
     long rateKbps;
+
+    /** The sum of the limits of its flows' meters, or zero if they are unknown. */
+    MeterLimit flowLimits = MeterLimit.ZERO;
 
     /** See {@link Reservations}. */
     boolean isOverbooked;
@@ -208,6 +212,8 @@ public final class Route {
                 .setQueueClass(key.queueClass)
                 .setIsOverbooked(isOverbooked)
                 .setFlowCount(paths.size())
+                .setFlowRateKbps(flowLimits.rateKbps())
+                .setFlowBurstKbit(flowLimits.burstKbit())
                 .setIsDormant(isDormant)
                 .setRateKbps(isDormant && !isRemoved ? 1 : rateKbps);
         if (index == links.length - 1) {
@@ -251,6 +257,15 @@ public final class Route {
                 .setNonce(nonce)
                 .setIsDormant(isDormant)
                 .build();
+    }
+
+    /** As {@link #issueProbe}, for a probe that must not overtake the data that has left the source domain. */
+    public Probe issueQueuedProbe(long nonce, long nowNs) {
+        return issueProbe(nonce, nowNs).toBuilder().setQueueClass(key.queueClass).build();
+    }
+
+    public MeterLimit getFlowLimits() {
+        return flowLimits;
     }
 
     public long getRateKbps() {

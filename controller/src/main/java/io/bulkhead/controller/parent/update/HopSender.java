@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.model.QueueModel;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.bulkhead.controller.parent.child.Children;
@@ -17,11 +18,11 @@ import java.util.List;
  * <p>Capacity counts as free as soon as the lower rate is queued. That is safe because the next user of a link waits for
  * the domains at both its ends to acknowledge a later command, and they acknowledge in order.
  *
- * <p>A hop that no flow uses any more <em>lingers</em> at the least rate, for packets that a stalled switch has delayed
- * beyond the drain time.
+ * <p>A hop that no flow uses any more <em>lingers</em> at the least rate, and reserves nothing. Its meter keeps its burst meanwhile, for the
+ * packets that are still queued.
  */
 final class HopSender {
-    private static final long LINGER_NS = 1_000 * Timing.MS;
+    private static final long LINGER_NS = QueueModel.DRAIN_MS * Timing.MS;
 
     /** Keeps a child that claims to have every label from using up the label space. */
     private static final int MAX_LINGERING_COUNT = 200_000;
@@ -99,7 +100,11 @@ final class HopSender {
     }
 
     private void addLingeringHop(int domain, Session session, Hop hop, long nowNs) {
-        session.getOutbox().addHops(hop.toBuilder().setRateKbps(1));
+        session.getOutbox()
+                .addHops(hop.toBuilder()
+                        .setRateKbps(1)
+                        .setFlowRateKbps(QueueModel.NO_FLOWS.rateKbps())
+                        .setFlowBurstKbit(QueueModel.NO_FLOWS.burstKbit()));
         Removal removal = new Removal(domain, hop);
         removals.add(removal, nowNs);
         removalsByLabel.put(hop.getRouteLabel(), removal);

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.controller.parent.state.DiversityGroup;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
@@ -115,5 +116,9 @@ public final class Requests {
     /** A rate of 0 removes the route, which must have no paths. */
     public void setInheritedRate(Route route, long rateKbps, boolean isOverbooked) {
         context.paths.setInheritedRate(route, rateKbps, isOverbooked);
+    }
+
+    public void setInheritedFlowLimits(Route route, MeterLimit flowLimits) {
+        context.paths.setInheritedFlowLimits(route, flowLimits);
     }
 }

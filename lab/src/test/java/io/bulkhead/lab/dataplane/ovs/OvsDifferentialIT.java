@@ -7,6 +7,7 @@ import io.bulkhead.lab.dataplane.ovs.PacketSocket.CapturedFrame;
 import io.bulkhead.lab.dataplane.ovs.RandomCase.Input;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.model.network.Domain;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Inventories;
@@ -155,7 +156,7 @@ class OvsDifferentialIT {
                     port.getNumber(),
                     label,
                     QueueClasses.STANDARD,
-                    500_000,
+                    QueueModel.getHopLimit(500_000, QueueClasses.STANDARD),
                     new DataPlane.LegStart(
                             DataPlane.NO_LABEL, endpoint.getNumber(), DataPlane.NO_LABEL, endpoint.getSwitchPort()));
         }

@@ -22,9 +22,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,11 +54,59 @@ class OvsQueuesIT {
     private static final DomainInventory INVENTORY =
             Inventories.split(NETWORK, new Random(1)).domains().get(0);
 
+    @TempDir
+    private Path directory;
+
     /** The datapath itself reorders the flows within a batch of 32 frames. */
     @ParameterizedTest
     @CsvSource({"7,0,125", "4,0,125", "0,218,250"})
-    void higherPriorityOvertakesQueuedBulkFrames(int priority, int minIndex, int maxIndex, @TempDir Path directory)
-            throws IOException {
+    void higherPriorityOvertakesQueuedBulkFrames(int priority, int minIndex, int maxIndex) throws IOException {
+        List<Integer> ports = captureOrder(0, priority, createBacklog(URGENT_PORT));
+
+        assertThat(ports).hasSize(BULK_FRAME_COUNT + 1);
+        assertThat(ports.indexOf(URGENT_PORT)).isBetween(minIndex, maxIndex);
+    }
+
+    @Test
+    void lowerQueueWaitsForAllFramesOfHigherOne() throws IOException {
+        List<byte[]> frames = createBacklog(BULK_PORT);
+        // By then the first frames are queued, whatever their order within a batch.
+        frames.set(BULK_FRAME_COUNT / 2, createFrame(URGENT_PORT));
+
+        List<Integer> ports = captureOrder(7, 0, frames);
+
+        assertThat(ports.indexOf(URGENT_PORT)).isEqualTo(BULK_FRAME_COUNT);
+    }
+
+    @Test
+    void taggedFramesNeverEnterLink() throws IOException {
+        List<byte[]> frames = createBacklog(BULK_PORT);
+        for (int etherType : List.of(0x8100, 0x88a8)) {
+            frames.add(0, insertHeader(createFrame(URGENT_PORT), etherType, 0x8000));
+            frames.add(0, insertHeader(createFrame(URGENT_PORT), etherType, 5));
+        }
+
+        List<Integer> ports = captureOrder(0, 0, frames);
+
+        assertThat(ports).hasSize(BULK_FRAME_COUNT + 1).containsOnly(BULK_PORT);
+    }
+
+    /** Returns {@link #BULK_FRAME_COUNT} frames to {@link #BULK_PORT}, and one to {@code lastPort}. */
+    private static List<byte[]> createBacklog(int lastPort) {
+        List<byte[]> frames = new ArrayList<>(Collections.nCopies(BULK_FRAME_COUNT, createFrame(BULK_PORT)));
+        frames.add(createFrame(lastPort));
+        return frames;
+    }
+
+    /** Inserts 16-bit {@code words} before the EtherType. */
+    private static byte[] insertHeader(byte[] frame, int... words) {
+        ByteBuffer result = ByteBuffer.allocate(frame.length + 2 * words.length).put(frame, 0, 12);
+        Arrays.stream(words).forEach(word -> result.putShort((short) word));
+        return result.put(frame, 12, frame.length - 12).array();
+    }
+
+    /** Returns the result of {@link #capturePorts}. */
+    private List<Integer> captureOrder(int bulkPriority, int urgentPriority, List<byte[]> frames) throws IOException {
         Optional<String> missingPrerequisite = OvsNetwork.findMissingPrerequisite();
         assumeTrue(missingPrerequisite.isEmpty(), () -> "Skipped: " + missingPrerequisite.orElseThrow());
         try (OvsTopology topology = OvsTopology.build(NETWORK, directory);
@@ -64,20 +115,16 @@ class OvsQueuesIT {
                 PacketSocket capture = PacketSocket.openCapture(topology.getDomainNamespace(0))) {
             DrivenSwitch bridge = new DrivenSwitch(INVENTORY, wire);
             DataPlane dataPlane = bridge.openDataPlane();
-            putFlow(dataPlane, BULK_PORT, 0);
-            putFlow(dataPlane, URGENT_PORT, priority);
+            putFlow(dataPlane, BULK_PORT, bulkPriority);
+            putFlow(dataPlane, URGENT_PORT, urgentPriority);
             dataPlane.start(1, bridge);
             bridge.flushChanges(dataPlane);
 
             int interfaceIndex = topology.getHostNamespace(0).getInterfaceIndex(OvsTopology.HOST_INTERFACE);
-            for (int count = 0; count < BULK_FRAME_COUNT; count++) {
-                sender.sendFrame(interfaceIndex, createFrame(BULK_PORT));
+            for (byte[] frame : frames) {
+                sender.sendFrame(interfaceIndex, frame);
             }
-            sender.sendFrame(interfaceIndex, createFrame(URGENT_PORT));
-
-            List<Integer> ports = capturePorts(capture);
-            assertThat(ports).hasSize(BULK_FRAME_COUNT + 1);
-            assertThat(ports.indexOf(URGENT_PORT)).isBetween(minIndex, maxIndex);
+            return capturePorts(capture);
         }
     }
 

@@ -10,6 +10,7 @@ import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
@@ -64,7 +65,7 @@ final class RandomCase {
                         port.getNumber(),
                         label,
                         label % (QueueClasses.OVERBOOKED + 1),
-                        RATE_KBPS,
+                        QueueModel.getHopLimit(RATE_KBPS, label % (QueueClasses.OVERBOOKED + 1)),
                         chooseLegStart(random));
                 if (random.nextBoolean()) {
                     dataPlane.putExitCounter(port.getNumber(), label);

@@ -1,0 +1,143 @@
+package io.bulkhead.openflow.pipeline;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bulkhead.model.MeterLimit;
+import io.bulkhead.openflow.RuleId.HopId;
+import io.bulkhead.openflow.pipeline.ChangeSet.MeteredRule;
+import io.bulkhead.openflow.wire.MeterMods;
+import io.bulkhead.openflow.wire.MeterStatistics;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The {@link RateMeter} of each rule of one switch whose limit has ever changed, and their clock. */
+public final class RateMeters {
+    private final class TrackedMeter implements MeteredRule {
+        private final long key;
+        private final int meterId;
+        private final RateMeter meter;
+
+        TrackedMeter(long key, Rule rule) {
+            this.key = key;
+            meterId = rule.state.meterId;
+            meter = requireNonNull(rule.state.rateMeter);
+        }
+
+        @Override
+        public long getMeterId() {
+            return meterId;
+        }
+
+        @Override
+        public boolean isMeasurementDue() {
+            return meter.isMeasurementDue();
+        }
+
+        @Override
+        public Consumer<MeterStatistics> startReading(boolean precedesChange) {
+            return meter.startReading(precedesChange).andThen(statistics -> trackIfTransient(key, meter));
+        }
+    }
+
+    private final StagedRules rules;
+    private final TableCapacity capacity;
+
+    /** The keys of the rules whose limit may change with time. */
+    private final LongSet transientKeys = new LongLinkedOpenHashSet();
+
+    private long timeMs;
+    private boolean hasReadSwitch;
+
+    RateMeters(StagedRules rules, TableCapacity capacity) {
+        this.rules = rules;
+        this.capacity = capacity;
+    }
+
+    /** {@code rule} replaces {@code oldRule}, and has another meter. Returns whether the switch's meter must be modified. */
+    boolean changeLimit(long key, Rule oldRule, Rule rule, ChangeSet changes) {
+        RateMeter meter = getMeter(oldRule);
+        meter.setDesiredLimit(getDesiredLimit(rule), timeMs);
+        boolean isChanged = meter.updateAppliedLimit(timeMs);
+        trackIfTransient(key, meter);
+        if (isChanged && !rule.lacksMeterId()) {
+            changes.modifiedRules.add(new TrackedMeter(key, rule));
+        }
+        return isChanged;
+    }
+
+    /** Returns the modifications that are due after another {@code elapsedMs}. */
+    public ChangeSet advanceTime(long elapsedMs) {
+        timeMs += elapsedMs;
+        ChangeSet changes = new ChangeSet();
+        for (LongIterator keys = transientKeys.iterator(); keys.hasNext(); ) {
+            long key = keys.nextLong();
+            Rule rule = rules.findCommitted(key);
+            RateMeter meter = rule == null ? null : rule.state.rateMeter;
+            if (rule != null && meter != null && meter.updateAppliedLimit(timeMs) && !capacity.isRejected(rule)) {
+                changes.meterWrites.add(ChangeSet.toModification(rule.createMeterMessage()));
+                changes.modifiedRules.add(new TrackedMeter(key, rule));
+            }
+            if (meter == null || !meter.isTransient()) {
+                keys.remove();
+            }
+        }
+        return changes;
+    }
+
+    /** Returns the rules whose counters must be read, to find when their excess has been repaid. */
+    public List<MeteredRule> listThrottledRules() {
+        List<MeteredRule> throttled = new ArrayList<>();
+        for (long key : transientKeys) {
+            Rule rule = rules.findCommitted(key);
+            if (rule != null && rule.state.rateMeter != null && rule.state.rateMeter.isThrottled()) {
+                throttled.add(new TrackedMeter(key, rule));
+            }
+        }
+        return throttled;
+    }
+
+    /** Follows {@link DesiredTables#adoptMeterIds}. The previous leader may have been draining the hops. */
+    public void adoptMeters(List<byte[]> actualMeters) {
+        Long2LongMap burstsById = new Long2LongOpenHashMap();
+        if (!hasReadSwitch) {
+            actualMeters.forEach(meter -> burstsById.put(MeterMods.getMeterId(meter), MeterMods.findBurst(meter)));
+        }
+        hasReadSwitch = true;
+        rules.getCommitted().forEach((key, rule) -> {
+            long actualBurstKbit = burstsById.get(rule.state.meterId);
+            if (rule.id instanceof HopId && rule.meter != null && actualBurstKbit > MeterMods.findBurst(rule.meter)) {
+                RateMeter meter = getMeter(rule);
+                meter.retainBurst(actualBurstKbit, timeMs);
+                meter.updateAppliedLimit(timeMs);
+                trackIfTransient(key, meter);
+            }
+            if (rule.state.rateMeter != null) {
+                rule.state.rateMeter.discardReading();
+            }
+        });
+    }
+
+    private void trackIfTransient(long key, RateMeter meter) {
+        if (meter.isTransient()) {
+            transientKeys.add(key);
+        }
+    }
+
+    private static RateMeter getMeter(Rule rule) {
+        if (rule.state.rateMeter == null) {
+            rule.state.rateMeter = new RateMeter(getDesiredLimit(rule), rule.id instanceof HopId);
+        }
+        return rule.state.rateMeter;
+    }
+
+    private static MeterLimit getDesiredLimit(Rule rule) {
+        byte[] meter = requireNonNull(rule.meter);
+        return new MeterLimit(MeterMods.findRate(meter), MeterMods.findBurst(meter));
+    }
+}
