@@ -16,6 +16,7 @@ import io.bulkhead.openflow.pipeline.DesiredTables;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -58,6 +59,24 @@ class RuleDecodingTest {
             assertThat(rules.ingresses().get(0).rateKbps())
                     .isBetween(rateKbps - SwitchRules.MAX_RATE_ERROR_KBPS, rateKbps);
         }
+    }
+
+    @Test
+    void ignoresEntriesWithUnknownActions() {
+        DesiredTables tables = new DesiredTables(
+                SwitchLayout.fromInventory(TestDomain.INVENTORY).get(TestDomain.FIRST));
+        tables.putSegment(20, 21, PORT);
+        tables.putHop(FIRST_BOUNDARY, 500, QueueClasses.BULK, DataPlane.DORMANT_LIMIT, START);
+        tables.putHop(FIRST_BOUNDARY, 501, QueueClasses.BULK, QueueModel.getHopLimit(64, QueueClasses.BULK), START);
+        tables.putIngress(MATCH, QueueClasses.BULK, 64, new IngressEntry(7, START), null);
+        List<byte[]> entries = tables.commit().toMessages().stream()
+                .filter(message -> Wire.getType(message) == Wire.FLOW_MOD)
+                .toList();
+        // Each ends with an output action of 16 bytes, which becomes an experimenter's.
+        entries.forEach(entry -> ByteBuffer.wrap(entry).putShort(entry.length - 16, (short) 0xffff));
+
+        assertThat(tables.decodeRules(entries, List.of()))
+                .isEqualTo(new SwitchRules(List.of(), List.of(), List.of(), IntSet.of()));
     }
 
     private static SwitchRules decodeRules(Consumer<DesiredTables> writer) {

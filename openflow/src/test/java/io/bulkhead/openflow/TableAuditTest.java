@@ -7,9 +7,14 @@ import static io.bulkhead.softswitch.pipeline.Messages.FACTORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.openflow.DataPlane.AuditResult;
+import io.bulkhead.openflow.wire.EntryWriter;
+import io.bulkhead.openflow.wire.Field;
+import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.softswitch.core.ControllerSession;
 import io.bulkhead.softswitch.core.OpenFlowSwitch;
 import io.bulkhead.softswitch.pipeline.Messages;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +102,53 @@ class TableAuditTest {
 
         changeSegmentsFor(60);
         assertThat(replica.audits).hasSize(TestDomain.SWITCH_COUNT);
+    }
+
+    @Test
+    void yieldsOnlyBrieflyToBurstsOfChanges() {
+        for (int burst = 0; burst < 5; burst++) {
+            changeSegmentsFor(16);
+            replica.advanceTime(1000);
+        }
+
+        assertThat(replica.audits).hasSizeGreaterThanOrEqualTo(TestDomain.SWITCH_COUNT);
+    }
+
+    @Test
+    void deletesForeignLabelEntryWhileAnotherSwitchIsOff() {
+        replica.driver.closeDataPlane();
+        replica.disconnect(2);
+        DataPlane successor = replica.driver.openDataPlane();
+        SynchronizationTest.putPathVia(successor, TRANSIT);
+        successor.start(2, replica);
+        replica.advanceTime(5_000);
+        OpenFlowSwitch device = domain.switches.get(TRANSIT);
+        ControllerSession tool = device.connect(reply -> {});
+        device.receiveMessage(tool, Messages.encode(FACTORY.buildHello().build()), 0);
+        byte[] entry = new EntryWriter(2, 400, 0)
+                .match(Field.ETH_TYPE, 0x8847)
+                .match(Field.MPLS_BOS, 0)
+                .drop();
+        device.receiveMessage(tool, entry, 0);
+        assertThat(domain.sendFlowPacket()).isEmpty();
+
+        replica.advanceTime(CYCLE_MS);
+
+        assertThat(domain.sendFlowPacket()).hasSize(1);
+        assertThat(replica.audits).anyMatch(AuditResult::hasDifference);
+    }
+
+    /** Open vSwitch reports {@code packet_type}, field 44, before the fields of which it is the prerequisite. */
+    @Test
+    void deletionKeepsOrderOfUnknownFields() {
+        String match = "00010014" + "8000580400010800" + "800018040a630909" + "00000000";
+        byte[] reply = HexFormat.of().parseHex("00".repeat(16) + "0048" + "00".repeat(46) + match);
+        List<byte[]> entries = new ArrayList<>();
+
+        FlowMods.readEntries(reply, entries::add);
+
+        assertThat(HexFormat.of().formatHex(FlowMods.createDeletion(entries.get(0))))
+                .endsWith(match);
     }
 
     private void changeSegmentsFor(int tickCount) {

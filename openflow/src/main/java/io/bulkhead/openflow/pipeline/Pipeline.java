@@ -73,8 +73,14 @@ final class Pipeline {
         return FlowMods.getTable(entry) == HOP_TABLE && FlowMods.getPriority(entry) == DEFAULT_PRIORITY;
     }
 
+    /** Requires a segment's exact match and priority, since an unknown segment outlives an audit during a takeover. */
     static boolean isSegment(byte[] entry) {
-        return FlowMods.getTable(entry) == LABEL_TABLE && Field.MPLS_BOS.findValue(entry, FlowMods.MATCH_OFFSET) == 0;
+        if (FlowMods.getTable(entry) != LABEL_TABLE) {
+            return false;
+        }
+        int label = (int) Field.MPLS_LABEL.findValue(entry, FlowMods.MATCH_OFFSET);
+        return Difference.getIdentity(entry)
+                .equals(Difference.getIdentity(matchLabel(label, false).drop()));
     }
 
     /** Compiles the entries and meters that depend only on the inventory. */

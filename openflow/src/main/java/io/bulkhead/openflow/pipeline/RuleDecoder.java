@@ -17,6 +17,7 @@ import io.bulkhead.openflow.DataPlane.SegmentRule;
 import io.bulkhead.openflow.DataPlane.SwitchRules;
 import io.bulkhead.openflow.wire.Field;
 import io.bulkhead.openflow.wire.FlowMods;
+import io.bulkhead.openflow.wire.MalformedMessageException;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -43,10 +44,14 @@ import org.projectfloodlight.openflow.protocol.instruction.OFInstruction;
 import org.projectfloodlight.openflow.protocol.instruction.OFInstructionApplyActions;
 import org.projectfloodlight.openflow.protocol.instruction.OFInstructionWriteMetadata;
 import org.projectfloodlight.openflow.protocol.oxm.OFOxmMplsLabel;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The inverse of {@link Pipeline}: finds the rules among a switch's entries, and ignores all other entries. */
 final class RuleDecoder {
     static final int NO_PORT = 0;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RuleDecoder.class);
 
     /** What an entry does with a packet. */
     private static final class Actions {
@@ -94,6 +99,7 @@ final class RuleDecoder {
     private final Long2LongMap ratesByMeter = new Long2LongOpenHashMap();
     private final Int2ObjectMap<AccessPort> endpointsByPort = new Int2ObjectOpenHashMap<>();
     private final List<SegmentRule> segments = new ArrayList<>();
+    private final IntSet blockedPorts = new IntOpenHashSet();
     private final List<HopRule> hops = new ArrayList<>();
     private final Map<FlowMatch, byte[]> activeEntries = new LinkedHashMap<>();
     private final Map<FlowMatch, byte[]> standbyEntries = new HashMap<>();
@@ -110,33 +116,46 @@ final class RuleDecoder {
     }
 
     SwitchRules decodeEntries(List<byte[]> entries) {
-        IntSet blockedPorts = new IntOpenHashSet();
         for (byte[] entry : entries) {
-            int inPort = findValue(Field.IN_PORT, entry);
-            int label = findValue(Field.MPLS_LABEL, entry);
-            boolean hasLabel = label >= DataPlane.MIN_LABEL && label <= DataPlane.MAX_LABEL;
-            BoundaryPort boundaryPort = layout.findBoundaryPortAt(inPort);
-            AccessPort source = endpointsByPort.get(inPort);
-            if (hasLabel && Pipeline.isSegment(entry)) {
-                Actions actions = new Actions(entry, NO_LABEL);
-                segments.add(new SegmentRule(label, actions.getLabel(0), actions.outPort));
-            } else if (hasLabel && boundaryPort != null && Pipeline.isHop(entry)) {
-                Actions actions = new Actions(entry, label);
-                hops.add(new HopRule(
-                        boundaryPort.getNumber(),
-                        label,
-                        actions.queueClass,
-                        QueueModel.estimateReservationKbps(getMeteredRateKbps(entry)),
-                        createStart(actions)));
-            } else if (source != null && FlowMods.getTable(entry) == Pipeline.PORT_TABLE) {
-                addIngressEntry(source, entry);
-            } else if (Wire.haveEqualBodies(entry, Pipeline.compileInteriorPort(inPort, 0, true))) {
-                blockedPorts.add(inPort);
-            }
+            decodeUnlessForeign(() -> addEntry(entry));
         }
         List<IngressRule> ingresses = new ArrayList<>();
-        activeEntries.forEach((match, active) -> ingresses.add(createIngressRule(match, active)));
+        activeEntries.forEach(
+                (match, active) -> decodeUnlessForeign(() -> ingresses.add(createIngressRule(match, active))));
         return new SwitchRules(segments, hops, ingresses, blockedPorts);
+    }
+
+    /** An entry with an extension that cannot be decoded is not the pipeline's. The synchronization replaces or deletes it. */
+    private static void decodeUnlessForeign(Runnable decoder) {
+        try {
+            decoder.run();
+        } catch (MalformedMessageException e) {
+            LOGGER.warn("Ignored a foreign entry: {}", e.getMessage());
+        }
+    }
+
+    private void addEntry(byte[] entry) {
+        int inPort = findValue(Field.IN_PORT, entry);
+        int label = findValue(Field.MPLS_LABEL, entry);
+        boolean hasLabel = label >= DataPlane.MIN_LABEL && label <= DataPlane.MAX_LABEL;
+        BoundaryPort boundaryPort = layout.findBoundaryPortAt(inPort);
+        AccessPort source = endpointsByPort.get(inPort);
+        if (hasLabel && Pipeline.isSegment(entry)) {
+            Actions actions = new Actions(entry, NO_LABEL);
+            segments.add(new SegmentRule(label, actions.getLabel(0), actions.outPort));
+        } else if (hasLabel && boundaryPort != null && Pipeline.isHop(entry)) {
+            Actions actions = new Actions(entry, label);
+            hops.add(new HopRule(
+                    boundaryPort.getNumber(),
+                    label,
+                    actions.queueClass,
+                    QueueModel.estimateReservationKbps(getMeteredRateKbps(entry)),
+                    createStart(actions)));
+        } else if (source != null && FlowMods.getTable(entry) == Pipeline.PORT_TABLE) {
+            addIngressEntry(source, entry);
+        } else if (Wire.haveEqualBodies(entry, Pipeline.compileInteriorPort(inPort, 0, true))) {
+            blockedPorts.add(inPort);
+        }
     }
 
     private void addIngressEntry(AccessPort source, byte[] entry) {

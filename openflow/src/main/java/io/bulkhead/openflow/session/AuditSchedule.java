@@ -16,6 +16,9 @@ final class AuditSchedule {
     /** Longer than a reroute. Continuous changes, which another domain can cause, must not suspend the audit. */
     private static final int MAX_YIELD_TICKS = SwitchDriver.toTicks(10_000);
 
+    /** The quiet ticks that earn one more tick of yielding, so that bursts of changes cannot suspend the audit either. */
+    private static final int QUIET_TICKS_PER_YIELD = 3;
+
     private final Queue<ManagedSwitch> switches = new ArrayDeque<>();
 
     /** An audit costs {@link #CYCLE_TICKS}, and each tick adds the number of switches. */
@@ -23,7 +26,7 @@ final class AuditSchedule {
 
     private int ruleCredit;
     private int changeCount;
-    private int busyTickCount;
+    private int yieldCredit = MAX_YIELD_TICKS * QUIET_TICKS_PER_YIELD;
 
     void addSwitch(ManagedSwitch managedSwitch) {
         switches.add(managedSwitch);
@@ -34,9 +37,12 @@ final class AuditSchedule {
     }
 
     void onTick() {
-        busyTickCount = changeCount > BUSY_CHANGE_COUNT ? busyTickCount + 1 : 0;
+        boolean isBusy = changeCount > BUSY_CHANGE_COUNT;
         changeCount = 0;
-        if (busyTickCount > 0 && busyTickCount <= MAX_YIELD_TICKS) {
+        if (!isBusy) {
+            yieldCredit = Math.min(yieldCredit + 1, MAX_YIELD_TICKS * QUIET_TICKS_PER_YIELD);
+        } else if (yieldCredit >= QUIET_TICKS_PER_YIELD) {
+            yieldCredit -= QUIET_TICKS_PER_YIELD;
             return;
         }
         switchCredit = Math.min(switchCredit, CYCLE_TICKS) + switches.size();

@@ -28,13 +28,25 @@ public enum Field {
     static final int HEADER_LENGTH = 4;
 
     private static final int MASK_FLAG = 1 << 8;
+    private static final int NUMBER_SHIFT = 9;
+    private static final Field[] FIELDS = values();
 
     private final long header;
     private final int length;
 
     Field(int number, int length) {
-        this.header = 0x8000_0000L | (long) number << 9 | length;
+        this.header = 0x8000_0000L | (long) number << NUMBER_SHIFT | length;
         this.length = length;
+    }
+
+    /** Returns whether {@code header} is that of one of these fields, with or without a mask. */
+    static boolean isKnown(long header) {
+        for (Field field : FIELDS) {
+            if (field.header >>> NUMBER_SHIFT == header >>> NUMBER_SHIFT) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void writeTo(MessageWriter writer, long value) {

@@ -3,6 +3,7 @@ package io.bulkhead.openflow.wire;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -107,8 +108,10 @@ public final class FlowMods {
             fields.add(Arrays.copyOfRange(item, offset, offset + length));
             offset += length;
         }
-        // As signed integers, the headers of the basic class sort first, so prerequisites precede extensions.
-        fields.sort((first, second) -> Integer.compare((int) Wire.readU32(first, 0), (int) Wire.readU32(second, 0)));
+        // An entry with another field is foreign. Only the switch knows that field's prerequisites, so its order stays.
+        if (fields.stream().allMatch(field -> Field.isKnown(Wire.readU32(field, 0)))) {
+            fields.sort(Comparator.comparingLong(field -> Wire.readU32(field, 0)));
+        }
         MessageWriter writer = startFlowMod(
                 ADD,
                 item[STATS_TABLE_OFFSET],
