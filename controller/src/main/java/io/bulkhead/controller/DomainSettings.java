@@ -1,6 +1,7 @@
 package io.bulkhead.controller;
 
 import io.bulkhead.model.QueueModel;
+
 /**
  * The timings and load thresholds of a domain's update path. The simulator varies them, because only {@code legDrainNs} may
  * matter for safety.
@@ -34,5 +35,16 @@ public record DomainSettings(
     private static final long MS = 1_000_000;
 
     public static final DomainSettings DEFAULTS = new DomainSettings(
-            QueueModel.DRAIN_MS * MS, 20 * MS, 100 * MS, MS, 750 * MS, 250 * MS, 2_000 * MS, 25 * MS, 200 * MS, 1_500 * MS, 32, 64);
+            QueueModel.DRAIN_MS * MS,
+            20 * MS,
+            100 * MS,
+            MS,
+            750 * MS,
+            250 * MS,
+            2_000 * MS,
+            25 * MS,
+            200 * MS,
+            1_500 * MS,
+            32,
+            64);
 }

@@ -246,6 +246,9 @@ public interface DataPlane {
         /** A token of {@link #sendLinkToken} has arrived at this interior port. */
         default void onLinkToken(int switchNumber, int switchPort, long nonce) {}
 
+        /** A host has sent a fragmented datagram. It belongs to the first of {@code matches} that a flow has, if any. */
+        default void onFragmentDropped(List<FlowMatch> matches) {}
+
         /** A periodic audit has ended. The driver repairs a difference by itself, and then audits the switch again. */
         default void onTablesAudited(int switchNumber, AuditResult result) {}
 

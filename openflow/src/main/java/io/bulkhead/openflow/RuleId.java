@@ -20,6 +20,9 @@ public sealed interface RuleId {
     /** Meters the probes of one route that ends in this domain. */
     record ProbeLimitId(int boundaryPort, int routeLabel) implements RuleId {}
 
+    /** Samples the fragments that hosts send, for the controller. */
+    record FragmentSampleId() implements RuleId {}
+
     record IngressId(FlowMatch match, long version) implements RuleId {}
 
     /** Admits the frames of one queue from an interior port, or all its other frames if {@code queueId} is 0. */

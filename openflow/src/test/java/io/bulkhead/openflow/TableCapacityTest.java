@@ -24,10 +24,10 @@ import org.junit.jupiter.api.Test;
 
 class TableCapacityTest {
     private static final int MAX_ENTRY_COUNT = 60;
-    private static final int MAX_METER_COUNT = 9;
+    private static final int MAX_METER_COUNT = 10;
 
-    /** The first switch has four meters of its own. */
-    private static final int FREE_METER_COUNT = MAX_METER_COUNT - 4;
+    /** The first switch has five meters of its own. */
+    private static final int FREE_METER_COUNT = MAX_METER_COUNT - 5;
 
     private final TestDomain domain =
             new TestDomain(new SwitchLimits(MAX_ENTRY_COUNT, MAX_METER_COUNT, SwitchLimits.UNLIMITED));

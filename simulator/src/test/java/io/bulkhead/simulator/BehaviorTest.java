@@ -1,7 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.model.QueueClasses;
-import io.bulkhead.model.QueueModel;
 import static io.bulkhead.simulator.ContainmentFixture.PROBE_BIT;
 import static io.bulkhead.simulator.ContainmentFixture.TRAFFIC_CLASS_OFFSET;
 import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
@@ -12,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bulkhead.controller.domain.NeighbourMessage;
 import io.bulkhead.controller.parent.child.Deadlines;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.model.network.Location;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
@@ -300,7 +300,8 @@ class BehaviorTest {
     void labelFloodExceedsReservationOnlyWithoutMeters(boolean hasMeters) {
         ContainmentFixture fixture = new ContainmentFixture(createDiamond(FAST_US, 1));
         if (!hasMeters) {
-            fixture.liar.getScript("e").hopLimitFilter = limit -> QueueModel.getHopLimit(Integer.MAX_VALUE, QueueClasses.STANDARD);
+            fixture.liar.getScript("e").hopLimitFilter =
+                    limit -> QueueModel.getHopLimit(Integer.MAX_VALUE, QueueClasses.STANDARD);
         }
         fixture.installFlow(FLOW);
         fixture.compromiseDomain("b");

@@ -40,7 +40,9 @@ class ConformingTrafficTest {
                 new ContainmentFixture(TestNetworks.createLadder(), hasRegions ? REGIONS : Map.of()).simulation;
         simulation.checker().setPacketInterval(1_000 * SECOND_NS);
         List<FlowSpec> specs = IntStream.rangeClosed(1, 60)
-                .mapToObj(port -> createFlow(port, bandwidthKbps).toBuilder().setPriority(7).build())
+                .mapToObj(port -> createFlow(port, bandwidthKbps).toBuilder()
+                        .setPriority(7)
+                        .build())
                 .toList();
         specs.forEach(simulation.getOperator()::putFlow);
         simulation.quiescence().waitUntilResolved();

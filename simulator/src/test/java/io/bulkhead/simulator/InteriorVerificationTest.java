@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.Alarm;
@@ -30,7 +31,9 @@ import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.simulator.runtime.Scheduler;
+import io.bulkhead.softswitch.pipeline.Frame;
 import io.bulkhead.softswitch.pipeline.Messages;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -230,6 +233,36 @@ class InteriorVerificationTest {
         runSeconds(70);
         assertThat(lostPacketCount).isZero();
         assertAllFlowsAreHealthy();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flowWithFragmentedDatagramsIsDegradedWithoutAMove(boolean hasRegions) {
+        startCluster(hasRegions);
+        List<List<PathRecord>> paths = listPaths();
+
+        sendFirstFragment(LOCAL);
+        sendFirstFragment(REMOTE);
+        runSeconds(5);
+
+        for (FlowSpec flow : flows) {
+            boolean isDegraded = flow.equals(LOCAL) || flow.equals(REMOTE);
+            assertHealth(
+                    flow, isDegraded ? Level.DEGRADED : Level.OK, isDegraded ? Cause.FRAGMENTS_DROPPED : Cause.NONE);
+        }
+        runSeconds(65);
+        assertAllFlowsAreHealthy();
+        assertThat(listPaths()).isEqualTo(paths);
+    }
+
+    private void sendFirstFragment(FlowSpec flow) {
+        Endpoint source = fabric.getNetwork().getEndpoint(flow.getSource());
+        ByteBuffer frame = ByteBuffer.allocate(1514).position(12).putShort((short) Frame.ETH_TYPE_IPV4);
+        // Version and lengths; the flag for more fragments; TTL and UDP.
+        frame.putInt(0x4500_05dc).putInt(0x2000).putInt(0x4011_0000).putInt(source.ip());
+        frame.putInt(fabric.getNetwork().getEndpoint(flow.getDestination()).ip());
+        frame.putShort((short) 30_000).putShort((short) flow.getPort());
+        fabric.injectFrame(source, frame.array());
     }
 
     private void failOverAllGroups() {

@@ -1,6 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.model.MeterLimit;
 import static io.bulkhead.simulator.TestNetworks.NARROW_KBPS;
 import static io.bulkhead.simulator.TestNetworks.createFlow;
 import static io.bulkhead.simulator.TestNetworks.installFlow;
@@ -11,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bulkhead.adversary.ForwardingDataPlane;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Report;

@@ -1,9 +1,9 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.model.MeterLimit;
 import io.bulkhead.adversary.ForwardingDataPlane;
 import io.bulkhead.adversary.RewritingHandler;
 import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Commands;
@@ -14,7 +14,6 @@ import io.bulkhead.simulator.cluster.DomainWrapper;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +59,7 @@ final class ScriptedLiar implements DomainWrapper {
             @Override
             public void putHop(int boundaryPort, int routeLabel, int queueClass, MeterLimit limit, LegStart start) {
                 if (!script.withholdsHops) {
-                    super.putHop(
-                            boundaryPort, routeLabel, queueClass, script.hopLimitFilter.apply(limit), start);
+                    super.putHop(boundaryPort, routeLabel, queueClass, script.hopLimitFilter.apply(limit), start);
                 }
             }
         };

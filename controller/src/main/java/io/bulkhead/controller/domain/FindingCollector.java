@@ -7,6 +7,7 @@ import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.ImpairedLeg;
 import io.bulkhead.routing.Leg;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,8 @@ final class FindingCollector {
                 }
             }
         }
+        // A later finding about the same flow replaces this one.
+        addFragmentingFlows(findings);
         if (context.interior.hasImpairedLinks()
                 || !context.switchFindings.getFailedAudits().isEmpty()) {
             context.legs
@@ -77,6 +80,25 @@ final class FindingCollector {
                 .setExcessLatencyUs(excessUs)
                 .setDeliversNothing(deliversNothing)
                 .build();
+    }
+
+    private void addFragmentingFlows(Findings.Builder findings) {
+        List<Long> flowKeys = context.switchFindings.pruneFragments(context.environment.getTimeNs()).stream()
+                .flatMap(matches -> matches.stream()
+                        .map(flows::findFlow)
+                        .filter(Objects::nonNull)
+                        .limit(1))
+                .map(flow -> flow.key)
+                .distinct()
+                .sorted()
+                .toList();
+        if (!flowKeys.isEmpty()) {
+            findings.addFlowsBuilder()
+                    .addAllFlowKeys(flowKeys)
+                    .setHealth(FlowHealth.newBuilder()
+                            .setLevel(FlowHealth.Level.DEGRADED)
+                            .setCause(FlowHealth.Cause.FRAGMENTS_DROPPED));
+        }
     }
 
     private void addFlowsWithoutEntry(Findings.Builder findings) {

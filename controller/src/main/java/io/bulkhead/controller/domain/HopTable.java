@@ -1,14 +1,14 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.model.QueueModel;
-import io.bulkhead.model.MeterLimit;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_HOPS;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.bulkhead.controller.domain.LegTable.InstalledLeg;
 import io.bulkhead.controller.domain.RouteTable.Route;
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.protocol.Hello;
@@ -155,7 +155,8 @@ final class HopTable {
                     ? MeterLimit.ZERO
                     : getFlowLimits(installed.hop)
                             .add(QueueModel.estimateFlowLimits(increaseKbps))
-                            .subtract(new MeterLimit(QueueModel.estimateFlowLimits(-increaseKbps).rateKbps(), 0));
+                            .subtract(new MeterLimit(
+                                    QueueModel.estimateFlowLimits(-increaseKbps).rateKbps(), 0));
             setHop(
                     installed,
                     installed.hop.toBuilder()
@@ -422,7 +423,9 @@ final class HopTable {
         int queueClass = hop.getIsOverbooked() || overbookedHops.contains(installed)
                 ? QueueClasses.OVERBOOKED
                 : hop.getQueueClass();
-        MeterLimit limit = hop.getIsDormant() ? DataPlane.DORMANT_LIMIT : QueueModel.getHopLimit(hop.getRateKbps(), getFlowLimits(hop), hop.getQueueClass());
+        MeterLimit limit = hop.getIsDormant()
+                ? DataPlane.DORMANT_LIMIT
+                : QueueModel.getHopLimit(hop.getRateKbps(), getFlowLimits(hop), hop.getQueueClass());
         if (isActivation && !hop.getIsDormant()) {
             dataPlane.activateHop(hop.getEntryPort(), hop.getRouteLabel(), queueClass, limit, start);
         } else {

@@ -1,11 +1,11 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.model.QueueModel;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LEGS;
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 
 import com.google.common.collect.Lists;
 import io.bulkhead.controller.Environment;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.replication.StoreContents;
@@ -377,8 +377,9 @@ final class LegTable {
     /** Drops a reference. The caller has made sure that the entry which held it sends no more packets. */
     void release(InstalledLeg installed) {
         if (--installed.referenceCount == 0) {
-            installed.drainedAtNs =
-                    environment.getTimeNs() + environment.getDomainSettings().legDrainNs() + QueueModel.getDrainedLatencyNs(installed.leg.getLatencyUs());
+            installed.drainedAtNs = environment.getTimeNs()
+                    + environment.getDomainSettings().legDrainNs()
+                    + QueueModel.getDrainedLatencyNs(installed.leg.getLatencyUs());
             drainingLegs.put(installed.leg.getId(), installed);
         }
     }

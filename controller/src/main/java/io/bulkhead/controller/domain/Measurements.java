@@ -1,7 +1,7 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.model.QueueClasses;
 import io.bulkhead.controller.ProbeNonces;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ClockMarker;
 import io.bulkhead.protocol.Commands;
@@ -42,8 +42,10 @@ final class Measurements {
                 && label <= DataPlane.MAX_LABEL) {
             if (probe.getIsDormant()) {
                 context.dataPlane.sendDormantProbe(probe.getExitPort(), label, probe.getNonce());
-            } else if (probe.hasQueueClass() && Integer.compareUnsigned(probe.getQueueClass(), QueueClasses.COUNT) < 0) {
-                context.dataPlane.sendQueuedProbe(probe.getExitPort(), label, probe.getQueueClass(), chooseNonce(probe.getNonce()));
+            } else if (probe.hasQueueClass()
+                    && Integer.compareUnsigned(probe.getQueueClass(), QueueClasses.COUNT) < 0) {
+                context.dataPlane.sendQueuedProbe(
+                        probe.getExitPort(), label, probe.getQueueClass(), chooseNonce(probe.getNonce()));
             } else {
                 context.dataPlane.sendProbe(probe.getExitPort(), label, chooseNonce(probe.getNonce()));
             }

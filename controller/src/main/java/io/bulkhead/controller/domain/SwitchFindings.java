@@ -1,11 +1,16 @@
 package io.bulkhead.controller.domain;
 
 import io.bulkhead.openflow.DataPlane.AuditResult;
+import io.bulkhead.openflow.DataPlane.FlowMatch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
-/** What the driver has found wrong with switches that are synchronized: altered tables, and duplicate datapath IDs. */
+/** What the driver has found wrong with switches that are synchronized: altered tables, duplicate datapath IDs, and dropped fragments. */
 final class SwitchFindings {
     /** A repair takes milliseconds. Its alarm stays long enough for monitoring to see it. */
     private static final long RETENTION_NS = 60_000_000_000L;
@@ -19,6 +24,19 @@ final class SwitchFindings {
 
     private final Int2ObjectMap<FailedAudit> failedAudits = new Int2ObjectAVLTreeMap<>();
     private Int2ObjectMap<String> duplicateAddresses = Int2ObjectMaps.emptyMap();
+
+    /** By the matches of {@link io.bulkhead.openflow.DataPlane.Listener#onFragmentDropped}: the time of the latest fragment. */
+    private final Map<List<FlowMatch>, Long> fragmentTimesNs = new LinkedHashMap<>();
+
+    void recordFragment(List<FlowMatch> matches, long nowNs) {
+        fragmentTimesNs.put(matches, nowNs);
+    }
+
+    /** Returns the matches of each datagram that was fragmented recently, and forgets the others. */
+    Set<List<FlowMatch>> pruneFragments(long nowNs) {
+        fragmentTimesNs.values().removeIf(timeNs -> nowNs - timeNs >= RETENTION_NS);
+        return fragmentTimesNs.keySet();
+    }
 
     void recordAudit(int switchNumber, AuditResult result, long nowNs) {
         FailedAudit previous = failedAudits.remove(switchNumber);

@@ -92,6 +92,11 @@ final class SwitchListener implements DataPlane.Listener {
     }
 
     @Override
+    public void onFragmentDropped(List<DataPlane.FlowMatch> matches) {
+        context.switchFindings.recordFragment(matches, context.environment.getTimeNs());
+    }
+
+    @Override
     public void onDuplicateSwitches(Int2ObjectMap<String> addresses) {
         context.switchFindings.setDuplicateAddresses(addresses);
     }

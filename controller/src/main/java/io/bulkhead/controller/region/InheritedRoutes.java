@@ -1,9 +1,9 @@
 package io.bulkhead.controller.region;
 
-import io.bulkhead.model.MeterLimit;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.InheritedRouteRecord;
@@ -108,7 +108,10 @@ final class InheritedRoutes implements RouteTable.Listener {
             }
             Route route = applyRoute(hops.subList(start, end), nowNs);
             if (route != null) {
-                setFlowLimits(route, hops.get(start).getFlowRateKbps(), hops.get(start).getFlowBurstKbit());
+                setFlowLimits(
+                        route,
+                        hops.get(start).getFlowRateKbps(),
+                        hops.get(start).getFlowBurstKbit());
                 currentLabels.add(route.label);
                 logRoute(route);
                 changedRoutes.add(route);
@@ -165,7 +168,9 @@ final class InheritedRoutes implements RouteTable.Listener {
                         route.label,
                         InheritedRouteRecord.newBuilder()
                                 .setRoute(route.record)
-                                .setFlowRateKbps(route.getFlowLimits().rateKbps()).setFlowBurstKbit(route.getFlowLimits().burstKbit()).setRateKbps(route.getRateKbps())
+                                .setFlowRateKbps(route.getFlowLimits().rateKbps())
+                                .setFlowBurstKbit(route.getFlowLimits().burstKbit())
+                                .setRateKbps(route.getRateKbps())
                                 .setIsAdopted(Objects.requireNonNull(entries.get(route.label))
                                         .isAdopted())
                                 .build());
@@ -297,7 +302,9 @@ final class InheritedRoutes implements RouteTable.Listener {
                         .setLegId(leg.id())
                         .setQueueClass(route.record.getQueueClass())
                         .setIsOverbooked(route.isOverbooked())
-                        .setFlowRateKbps(route.getFlowLimits().rateKbps()).setFlowBurstKbit(route.getFlowLimits().burstKbit()).setRateKbps(route.getRateKbps());
+                        .setFlowRateKbps(route.getFlowLimits().rateKbps())
+                        .setFlowBurstKbit(route.getFlowLimits().burstKbit())
+                        .setRateKbps(route.getRateKbps());
                 if (endsAtEndpoint(leg)) {
                     hop.setEndpoint(route.record.getEndpoint());
                 }

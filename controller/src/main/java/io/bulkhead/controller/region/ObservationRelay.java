@@ -64,7 +64,10 @@ final class ObservationRelay {
         if (route != null && source != null) {
             long nowNs = context.environment().getTimeNs();
             source.getOutbox()
-                    .addProbes(probe.hasQueueClass() ? route.issueQueuedProbe(probe.getNonce(), nowNs) : route.issueProbe(probe.getNonce(), nowNs));
+                    .addProbes(
+                            probe.hasQueueClass()
+                                    ? route.issueQueuedProbe(probe.getNonce(), nowNs)
+                                    : route.issueProbe(probe.getNonce(), nowNs));
         }
     }
 

@@ -1,9 +1,9 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.model.MeterLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.openflow.DataPlane;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;

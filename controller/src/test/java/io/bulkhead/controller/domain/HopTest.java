@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.model.QueueModel;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.LAST_SWITCH;
@@ -15,6 +14,7 @@ import io.bulkhead.controller.domain.FakeDataPlane.HopRule;
 import io.bulkhead.controller.domain.FakeDataPlane.RouteKey;
 import io.bulkhead.controller.domain.FakeDataPlane.SentFrame;
 import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Report;

@@ -16,6 +16,7 @@ import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.openflow.RuleId.ExitCounterId;
+import io.bulkhead.openflow.RuleId.FragmentSampleId;
 import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.RuleId.IngressId;
 import io.bulkhead.openflow.RuleId.InteriorPortId;
@@ -47,6 +48,7 @@ public final class DesiredTables {
     private static final long EXIT_COUNTER_KEYS = 2L << 61;
     private static final long PROBE_LIMIT_KEYS = EXIT_COUNTER_KEYS | 1L << 60;
     private static final long INTERIOR_PORT_KEYS = 3L << 61;
+    private static final long FRAGMENT_SAMPLE_KEY = INTERIOR_PORT_KEYS | 1L << 60;
     private static final long INGRESS_KEYS = 1L << 63;
     private static final long STANDBY_BIT = 1;
 
@@ -86,6 +88,11 @@ public final class DesiredTables {
         fixedEntries.forEach(entry -> capacity.addDesiredEntries(entry, 1));
         capacity.addDesiredMeters(fixedMeters.size());
         layout.getInteriorPorts().forEach(port -> setPortBlocked(port, false));
+        if (!layout.getEndpoints().isEmpty()) {
+            rules.stage(
+                    FRAGMENT_SAMPLE_KEY,
+                    new Rule(new FragmentSampleId(), Pipeline.compileFragmentSample(), Meters.createFragmentMeter()));
+        }
         commit();
     }
 
@@ -278,7 +285,8 @@ public final class DesiredTables {
             if (rule.meter != null) {
                 difference.expectMeter(rule.createMeterMessage());
             }
-            difference.expectEntry(rule.createEntryMessage(), rule.isMetered());
+            difference.expectEntry(
+                    rule.createEntryMessage(), rule.isMetered() && !(rule.id instanceof FragmentSampleId));
         }
         return difference;
     }

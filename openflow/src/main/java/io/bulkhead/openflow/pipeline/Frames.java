@@ -2,10 +2,14 @@ package io.bulkhead.openflow.pipeline;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.IpProtocol;
+import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.wire.Wire;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.projectfloodlight.openflow.types.IPv4Address;
@@ -49,6 +53,14 @@ public final class Frames {
     private static final long HOP_ADDRESS_PREFIX = 0x0a;
 
     private static final int SOURCE_ADDRESS_OFFSET = 6;
+
+    private static final int MIN_IP_HEADER_LENGTH = 20;
+    private static final int FRAGMENT_OFFSET = HEADER_LENGTH + 6;
+    private static final int SOURCE_IP_OFFSET = HEADER_LENGTH + 12;
+    private static final int MORE_FRAGMENTS = 0x2000;
+
+    /** The flag {@link #MORE_FRAGMENTS}, and the fragment's offset in its datagram. */
+    private static final int FRAGMENT_MASK = 0x3fff;
 
     private Frames() {}
 
@@ -134,6 +146,31 @@ public final class Frames {
         return address >>> 40 == HOP_ADDRESS_PREFIX
                 ? Optional.of(new HopId((int) (address >>> 20) & 0xfffff, (int) address & 0xfffff))
                 : Optional.empty();
+    }
+
+    /**
+     * Returns the matches that the datagram would have had, by destination port and by source port, if {@code frame} is the
+     * first fragment of a UDP datagram from {@code source}.
+     */
+    public static List<FlowMatch> decodeFirstFragment(byte[] frame, AccessPort source) {
+        if (!hasEtherType(frame, Pipeline.IPV4, HEADER_LENGTH + MIN_IP_HEADER_LENGTH)) {
+            return List.of();
+        }
+        int portsOffset = HEADER_LENGTH + Integer.BYTES * (frame[HEADER_LENGTH] & 0xf);
+        if ((Wire.readU16(frame, FRAGMENT_OFFSET) & FRAGMENT_MASK) != MORE_FRAGMENTS
+                || (int) Wire.readU32(frame, SOURCE_IP_OFFSET) != source.getIp()
+                || frame.length < portsOffset + Integer.BYTES) {
+            return List.of();
+        }
+        int destinationIp = (int) Wire.readU32(frame, SOURCE_IP_OFFSET + Integer.BYTES);
+        return List.of(
+                new FlowMatch(
+                        source.getNumber(),
+                        destinationIp,
+                        IpProtocol.UDP,
+                        Wire.readU16(frame, portsOffset + Short.BYTES)),
+                new FlowMatch(
+                        source.getNumber(), destinationIp, IpProtocol.UDP, Wire.readU16(frame, portsOffset), true));
     }
 
     private static ByteBuffer startFrame(int etherType, int length) {

@@ -14,6 +14,7 @@ final class Meters {
     /** Above what verification, checks and the latency audit send along one route together. */
     private static final long ROUTE_PROBES_PER_SECOND = 30;
 
+    private static final long FRAGMENTS_PER_SECOND = 100;
     private static final long MAX_BURST_KBIT = 0xffffffffL;
 
     private Meters() {}
@@ -49,6 +50,10 @@ final class Meters {
 
     static byte[] createProbeMeter(int boundaryPortIndex) {
         return MeterMods.createPacketMeter(2 + 2L * boundaryPortIndex, PROBES_PER_SECOND, PROBES_PER_SECOND);
+    }
+
+    static byte[] createFragmentMeter() {
+        return MeterMods.createPacketMeter(MeterIds.NO_METER, FRAGMENTS_PER_SECOND, FRAGMENTS_PER_SECOND);
     }
 
     static byte[] createRouteProbeMeter() {

@@ -47,7 +47,7 @@ final class Pipeline {
     /** A packet can match one flow by its source port and another by its destination port, so priorities differ. */
     private static final int SOURCE_PORT_PRIORITY_OFFSET = -2;
 
-    private static final int IPV4 = 0x0800;
+    static final int IPV4 = 0x0800;
     private static final int ARP = 0x0806;
     private static final int MPLS = Frames.MPLS_ETHER_TYPE;
     private static final int TCP = 6;
@@ -140,6 +140,17 @@ final class Pipeline {
         }
         return entry.setQueue(queueId == 0 ? Queues.getQueueId(QueueClasses.STANDARD) : queueId)
                 .goToTable(LABEL_TABLE);
+    }
+
+    /** A switch matches a fragment as having the ports 0, which no flow has. */
+    static byte[] compileFragmentSample() {
+        return new EntryWriter(PORT_TABLE, DEFAULT_PRIORITY, 0)
+                .match(Field.ETH_TYPE, IPV4)
+                .match(Field.IP_PROTO, UDP)
+                .match(Field.UDP_SRC, 0)
+                .match(Field.UDP_DST, 0)
+                .applyMeter(MeterIds.NO_METER)
+                .outputTo(EntryWriter.CONTROLLER_PORT);
     }
 
     /** Drops a reserved label, as a miss would, so it only occupies an entry of {@code table}. */

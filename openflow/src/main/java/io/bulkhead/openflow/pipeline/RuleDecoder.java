@@ -20,8 +20,6 @@ import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MalformedMessageException;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.Wire;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -97,7 +95,6 @@ final class RuleDecoder {
 
     private final SwitchLayout layout;
     private final Long2LongMap ratesByMeter = new Long2LongOpenHashMap();
-    private final Int2ObjectMap<AccessPort> endpointsByPort = new Int2ObjectOpenHashMap<>();
     private final List<SegmentRule> segments = new ArrayList<>();
     private final IntSet blockedPorts = new IntOpenHashSet();
     private final List<HopRule> hops = new ArrayList<>();
@@ -107,7 +104,6 @@ final class RuleDecoder {
     RuleDecoder(SwitchLayout layout, List<byte[]> meters) {
         this.layout = layout;
         meters.forEach(meter -> ratesByMeter.put(MeterMods.getMeterId(meter), MeterMods.findRate(meter)));
-        layout.getEndpoints().forEach(endpoint -> endpointsByPort.put(endpoint.getSwitchPort(), endpoint));
     }
 
     /** Returns {@link #NO_PORT} if {@code entry} leaves the choice to the next table. */
@@ -139,7 +135,7 @@ final class RuleDecoder {
         int label = findValue(Field.MPLS_LABEL, entry);
         boolean hasLabel = label >= DataPlane.MIN_LABEL && label <= DataPlane.MAX_LABEL;
         BoundaryPort boundaryPort = layout.findBoundaryPortAt(inPort);
-        AccessPort source = endpointsByPort.get(inPort);
+        AccessPort source = layout.findEndpointAt(inPort);
         if (hasLabel && Pipeline.isSegment(entry)) {
             Actions actions = new Actions(entry, NO_LABEL);
             segments.add(new SegmentRule(label, actions.getLabel(0), actions.outPort));
@@ -188,7 +184,7 @@ final class RuleDecoder {
     }
 
     private LegStart createStart(Actions actions) {
-        AccessPort destination = endpointsByPort.get(actions.outPort);
+        AccessPort destination = layout.findEndpointAt(actions.outPort);
         int endpoint = destination == null ? Pipeline.toEndpoint(actions.getLabel(0)) : destination.getNumber();
         return new LegStart(actions.getLabel(0), endpoint, actions.getLabel(1), actions.outPort);
     }

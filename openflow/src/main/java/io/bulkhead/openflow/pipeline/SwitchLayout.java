@@ -29,6 +29,7 @@ public final class SwitchLayout {
     private final Int2ObjectMap<BoundaryPort> boundaryPortsByNumber = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<BoundaryPort> boundaryPortsBySwitchPort = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<AccessPort> endpointsByNumber = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<AccessPort> endpointsBySwitchPort = new Int2ObjectOpenHashMap<>();
     private final Int2IntMap endpointIndexes = new Int2IntOpenHashMap();
 
     private SwitchLayout(SwitchEntry entry) {
@@ -55,6 +56,7 @@ public final class SwitchLayout {
             SwitchLayout layout = layouts.get(endpoint.getSwitchNumber());
             layout.ports.add(endpoint.getSwitchPort());
             layout.endpointsByNumber.put(endpoint.getNumber(), endpoint);
+            layout.endpointsBySwitchPort.put(endpoint.getSwitchPort(), endpoint);
             layout.endpointIndexes.put(endpoint.getNumber(), layout.endpointIndexes.size());
             checkArgument(
                     layout.endpointIndexes.size() <= MAX_ENDPOINT_COUNT,
@@ -82,6 +84,10 @@ public final class SwitchLayout {
 
     public @Nullable BoundaryPort findBoundaryPortAt(int switchPort) {
         return boundaryPortsBySwitchPort.get(switchPort);
+    }
+
+    public @Nullable AccessPort findEndpointAt(int switchPort) {
+        return endpointsBySwitchPort.get(switchPort);
     }
 
     IntList getInteriorPorts() {

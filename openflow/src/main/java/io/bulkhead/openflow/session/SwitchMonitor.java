@@ -1,7 +1,9 @@
 package io.bulkhead.openflow.session;
 
+import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.PortCounters;
 import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.pipeline.Frames;
@@ -125,7 +127,7 @@ final class SwitchMonitor {
 
     void reportFrame(byte[] packetIn) {
         byte[] frame = PacketMessages.getFrame(packetIn);
-        // Only a neighbour's messages come from the first table. A probe uses up its meter even if it cannot be
+        // No probe comes from the first table. A probe uses up its meter even if it cannot be
         // decoded.
         if (PacketMessages.getTable(packetIn) != 0) {
             Frames.decodeLastHop(frame).ifPresent(onProbe);
@@ -139,6 +141,13 @@ final class SwitchMonitor {
                 listener.onProbe(nonce.getAsLong());
             }
             return;
+        }
+        AccessPort source = layout.findEndpointAt(PacketMessages.getInPort(packetIn));
+        if (source != null) {
+            List<FlowMatch> matches = Frames.decodeFirstFragment(frame, source);
+            if (!matches.isEmpty()) {
+                listener.onFragmentDropped(matches);
+            }
         }
         BoundaryPort port = layout.findBoundaryPortAt(PacketMessages.getInPort(packetIn));
         if (port != null) {

@@ -136,6 +136,11 @@ public final class Fabric {
         sendFrame(wire, new Frame(bytes), null, 0);
     }
 
+    /** Sends any frame from a host. */
+    public void injectFrame(Endpoint source, byte[] bytes) {
+        receiveFrame(getSwitch(source.switchId()), source.port(), new Frame(bytes), null);
+    }
+
     /** Cuts or repairs a link. Each end notices within {@code maxDetectionNs}. */
     public void setLinkCut(String linkId, boolean isCut, long maxDetectionNs) {
         scheduler.trace(() -> (isCut ? "cut " : "repair ") + linkId);

@@ -190,8 +190,9 @@ public final class Frame {
         key[0] |= protocol;
         key[2] = (long) getInt(header + 12) << 32 | Integer.toUnsignedLong(getInt(header + 16));
         int transport = header + 4 * (getByte(header) & 0xF);
-        boolean isFirstFragment = (getShort(header + 6) & 0x1FFF) == 0;
-        if ((protocol == PROTOCOL_TCP || protocol == PROTOCOL_UDP) && isFirstFragment && transport + 4 <= getLength()) {
+        // As on Open vSwitch, even the first fragment has the ports 0.
+        boolean isWhole = (getShort(header + 6) & 0x3FFF) == 0;
+        if ((protocol == PROTOCOL_TCP || protocol == PROTOCOL_UDP) && isWhole && transport + 4 <= getLength()) {
             key[5] = Integer.toUnsignedLong(getInt(transport));
         }
     }

@@ -1,9 +1,5 @@
 package io.bulkhead.controller.parent.operations;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.bulkhead.replication.TokenBucket;
-import io.bulkhead.model.QueueModel;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
@@ -12,15 +8,17 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.protocol.ProbeResults;
 import io.bulkhead.protocol.ProbedPath;
+import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * Sends a probe along each route of a flow, for a trace. A lost probe is only reported: it fails no route. Probes share the
@@ -92,8 +90,8 @@ final class FlowProber {
     }
 
     private void sendProbeIfDue(Route route, TracedRoute traced, long nowNs) {
-        boolean isDue = traced.paths.stream()
-                .anyMatch(path -> !path.isProbed || nowNs - traced.probedNs >= RESEND_INTERVAL_NS);
+        boolean isDue =
+                traced.paths.stream().anyMatch(path -> !path.isProbed || nowNs - traced.probedNs >= RESEND_INTERVAL_NS);
         if (!isDue || !traced.probeLimit.tryAcquire(nowNs)) {
             return;
         }
@@ -125,7 +123,8 @@ final class FlowProber {
     void advanceTraces(long nowNs) {
         routes.forEach((route, traced) -> {
             for (TracedPath path : traced.paths) {
-                path.isOver |= path.isProbed && nowNs - path.probedNs > environment.getSettings().deadlineNs();
+                path.isOver |= path.isProbed
+                        && nowNs - path.probedNs > environment.getSettings().deadlineNs();
             }
             traced.paths.removeIf(path -> path.isOver);
             sendProbeIfDue(route, traced, nowNs);

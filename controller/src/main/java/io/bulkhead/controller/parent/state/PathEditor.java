@@ -1,11 +1,8 @@
 package io.bulkhead.controller.parent.state;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import io.bulkhead.model.QueueModel;
-import io.bulkhead.model.MeterLimit;
 import com.google.common.base.Preconditions;
+import io.bulkhead.model.MeterLimit;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
@@ -13,7 +10,10 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.bulkhead.controller.parent.state;
 
-import io.bulkhead.model.QueueModel;
-import io.bulkhead.model.MeterLimit;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import io.bulkhead.model.MeterLimit;
+import io.bulkhead.model.QueueModel;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;

@@ -1,7 +1,7 @@
 package io.bulkhead.controller.parent.state;
 
-import io.bulkhead.model.MeterLimit;
 import io.bulkhead.controller.ProbeNonces;
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Probe;
@@ -261,7 +261,9 @@ public final class Route {
 
     /** As {@link #issueProbe}, for a probe that must not overtake the data that has left the source domain. */
     public Probe issueQueuedProbe(long nonce, long nowNs) {
-        return issueProbe(nonce, nowNs).toBuilder().setQueueClass(key.queueClass).build();
+        return issueProbe(nonce, nowNs).toBuilder()
+                .setQueueClass(key.queueClass)
+                .build();
     }
 
     public MeterLimit getFlowLimits() {

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.model.QueueModel;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.bulkhead.controller.parent.child.Children;
@@ -9,6 +8,7 @@ import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.protocol.Hop;
 import java.util.List;
 

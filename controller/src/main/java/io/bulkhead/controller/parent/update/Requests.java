@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.model.MeterLimit;
 import io.bulkhead.controller.parent.state.DiversityGroup;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
@@ -8,6 +7,7 @@ import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.Inheritance;
 import io.bulkhead.protocol.PathRecord;
