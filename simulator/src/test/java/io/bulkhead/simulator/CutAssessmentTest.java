@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -94,6 +95,40 @@ class CutAssessmentTest {
         assertThat(Collections.frequency(expected.values(), Result.STRANDED)).isEqualTo(2);
         assertResults(fixture.simulation, expected);
         fixture.deleteFlows();
+    }
+
+    /** The plan leads through c, the only detour within the latency bound. At 0 ms it has had no time to change. */
+    @ParameterizedTest
+    @CsvSource({"LINK, c-e, 0", "LINK, c-e, 3000", "DOMAIN, c, 0"})
+    void assessmentAvoidsElementThatIsDrainedAfterPlanning(Element.Kind kind, String name, int delayMs) {
+        PlanFixture fixture = new PlanFixture(1);
+        FlowSpec flow = fixture.addFlow(fixture.createFlow("a").setMaxLatencyUs(2_200));
+        fixture.waitUntilPlanned();
+        String id = kind == Element.Kind.LINK ? fixture.getLinkId(name) : name;
+        new OperationsClient(fixture.simulation).setDrain(new Target(kind, id, null), true);
+        fixture.simulation.scheduler().runFor(delayMs * MILLISECOND_NS);
+
+        Map<String, Result> expected = assessCut(fixture.simulation, new Target(Element.Kind.SRLG, "duct", null));
+        fixture.cutLinks("a-b", "f-b");
+
+        assertThat(expected).isEqualTo(Map.of(flow.getId(), Result.STRANDED));
+        assertResults(fixture.simulation, expected);
+    }
+
+    @Test
+    void planAvoidsLinkThatIsDrainedAfterPlanning() {
+        PlanFixture fixture = new PlanFixture(1);
+        FlowSpec flow = fixture.addFlow(fixture.createFlow("a"));
+        fixture.waitUntilPlanned();
+        new OperationsClient(fixture.simulation)
+                .setDrain(new Target(Element.Kind.LINK, fixture.getLinkId("c-e"), null), true);
+        fixture.waitUntilPlanned();
+
+        fixture.cutLinks("a-b", "f-b");
+        fixture.waitUntilResolved();
+
+        assertThat(fixture.findTransitDomain(flow)).isEqualTo("d");
+        assertThat(fixture.getLegRequestCount()).isZero();
     }
 
     @Test

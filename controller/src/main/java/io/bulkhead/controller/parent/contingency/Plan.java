@@ -257,15 +257,35 @@ final class Plan {
         }
     }
 
-    /** Returns the indexes of the routes with a transit domain that is excluded, drained or suspect. */
-    BitSet findAvoidedRoutes() {
+    /** Returns whether an activation would reject the new routes of {@code entry} for a link or a transit domain. */
+    boolean hasUnusableRoute(Entry entry) {
+        BitSet domains = findAvoidedDomains();
+        for (Route route : entry.newRoutes) {
+            for (int hop = 0; hop < route.links.length; hop++) {
+                if (!parent.network().isUsable(route.links[hop] >> 1)
+                        || (hop > 0 && domains.get(parent.topology().getFromDomain(route.links[hop])))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private BitSet findAvoidedDomains() {
         BitSet domains = (BitSet) parent.network()
                 .addDrainedDomains(parent.trust().getExcludedDomains())
                 .clone();
         parent.trust().getLastResorts().stream()
                 .filter(parent.trust()::isSuspect)
                 .forEach(domains::set);
-        BitSet routes = new BitSet();
+        return domains;
+    }
+
+    /** Returns the indexes of the routes with a drained link, or a transit domain that is excluded, drained or suspect. */
+    BitSet findAvoidedRoutes() {
+        BitSet domains = findAvoidedDomains();
+        BitSet links = parent.network().getDrainedLinks();
+        BitSet routes = links.isEmpty() ? new BitSet() : entries.findRoutes(link -> links.get(link >> 1));
         for (int route = 0; !domains.isEmpty() && route < entries.routes.size(); route++) {
             for (int offset = entries.firstLinks.getInt(route) + 1;
                     offset < entries.firstLinks.getInt(route + 1);

@@ -219,7 +219,11 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     private boolean needsTrialNegotiation(Entry entry) {
         Flow flow = entry.flow;
         Entry planned = plannedEntries.apply(flow);
-        if (planned != null && planned.state == Entry.State.READY && planned.refusal == null && planned.isCurrent()) {
+        if (planned != null
+                && planned.state == Entry.State.READY
+                && planned.refusal == null
+                && planned.isCurrent()
+                && !plan.hasUnusableRoute(planned)) {
             entry.keepsSurvivor = planned.keepsSurvivor;
             plan.setTrialPaths(
                     entry, planned.newPaths, planned.opposite == null ? List.of() : planned.opposite.newPaths);
