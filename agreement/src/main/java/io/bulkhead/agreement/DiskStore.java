@@ -132,6 +132,9 @@ public final class DiskStore implements Closeable {
         if (!Files.isDirectory(directory.resolve(SEGMENT_DIRECTORY))) {
             throw new IOException("directory " + directory + " does not belong to a replica");
         }
+        if (Files.exists(directory.resolve(DAMAGED_MARKER))) {
+            throw new IOException("the store in directory " + directory + " is damaged, and not yet repaired");
+        }
         if (Files.exists(backupFile)) {
             throw new IOException("backup file " + backupFile + " already exists");
         }
@@ -142,8 +145,9 @@ public final class DiskStore implements Closeable {
                 return;
             }
         }
-        throw new IOException("the store in directory " + directory + " was incomplete in each of "
-                + MAX_BACKUP_ATTEMPTS + " attempts to read it");
+        throw new IOException("the store in directory " + directory + " is damaged: it was incomplete in each of "
+                + MAX_BACKUP_ATTEMPTS
+                + " attempts to read it. Back up another replica, and restart this one so that its peers repair it");
     }
 
     /** Creates {@code directory}, which must be absent or empty, from a backup. Every replica needs the same backup. */
@@ -179,18 +183,22 @@ public final class DiskStore implements Closeable {
                 .build();
     }
 
-    /** Returns null if the replica deleted a segment meanwhile. */
+    /** Returns null if the replica deleted a segment meanwhile, or if an unreadable frame may hide a later state. A write in
+     * progress looks like damage, but only in one attempt. */
     private static @Nullable DiskContents readRunningStore(Path directory) throws IOException {
         List<DiskRecord> records = new ArrayList<>();
+        boolean isComplete = true;
         try {
             for (long number : listSegments(directory)) {
-                records.addAll(
-                        SegmentFile.read(getSegmentFile(directory, number)).records());
+                SegmentFile.Frames frames = SegmentFile.read(getSegmentFile(directory, number));
+                records.addAll(frames.records());
+                isComplete = frames.isComplete()
+                        && (isComplete || frames.records().stream().anyMatch(DiskRecord::hasState));
             }
         } catch (NoSuchFileException e) {
             return null;
         }
-        return SegmentFile.assemble(records);
+        return isComplete ? SegmentFile.assemble(records) : null;
     }
 
     private void loadSegments() throws IOException {

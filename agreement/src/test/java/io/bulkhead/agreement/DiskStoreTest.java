@@ -160,6 +160,20 @@ class DiskStoreTest {
     }
 
     @Test
+    void refusesToBackUpAStoreWhoseLaterWritesAreUnreadable() throws IOException {
+        writeEntries(6, 1_000);
+        changeByte(listSegments().get(0), 3_000);
+        Path backup = root.resolve("backup");
+
+        assertThatThrownBy(() -> DiskStore.backUp(directory, backup)).hasMessageContaining("is damaged");
+        assertThat(backup).doesNotExist();
+
+        writeEntries(1, 1_000);
+        DiskStore.backUp(directory, backup);
+        assertThat(backup).exists();
+    }
+
+    @Test
     void secondRestoreOfOneBackupExceedsTheGenerationsOfTheFirst() throws Exception {
         writeEntries(1, 10);
         Path backup = root.resolve("backup");

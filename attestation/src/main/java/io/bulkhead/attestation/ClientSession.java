@@ -37,6 +37,9 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     /** Inputs are signed on the thread that also reads the outputs, which would wait behind a longer queue. */
     private static final int MAX_WRITABLE_UNSIGNED_COUNT = 64;
 
+    /** Without this wait, a liar and one replica that connected late could end a session that the other two serve. */
+    private static final long MAX_SKIPPED_TICKS = 400 / QuorumClient.TICK_INTERVAL_MS;
+
     final ReplicaClocks clocks;
 
     private final long generation;
@@ -57,6 +60,7 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     private boolean hasEnded;
     private long sentCount;
     private long executedCount;
+    private int skippedTicks;
 
     ClientSession(
             long generation,
@@ -131,8 +135,11 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
 
     /** Outputs and inputs are never sent again, so a session that has lost one stalls, and is replaced. */
     void checkProgress() {
+        skippedTicks = matcher.isNextOutputSkipped() ? skippedTicks + 1 : 0;
         if (stallTimer.advanceTick()) {
             end("no two replicas report progress");
+        } else if (skippedTicks >= MAX_SKIPPED_TICKS) {
+            end("two replicas have skipped an output, and the others do not confirm it");
         }
     }
 
@@ -147,6 +154,7 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     }
 
     private void acceptOutput(Output output) {
+        skippedTicks = 0;
         if (executedCount == 0) {
             protocol.executor().execute(() -> protocol.listener().onConnected(this, GROUP));
         }

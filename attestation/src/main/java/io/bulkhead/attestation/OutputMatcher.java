@@ -81,6 +81,15 @@ final class OutputMatcher {
         return null;
     }
 
+    /** Returns whether two replicas have gone on without the next output, so that only the other two can still send it. */
+    boolean isNextOutputSkipped() {
+        return unmatchedByReplica.values().stream()
+                        .map(unmatched -> unmatched.outputs.peek())
+                        .filter(first -> first != null && first.getSequence() > nextSequence)
+                        .count()
+                >= QuorumClient.QUORUM_SIZE;
+    }
+
     private void acceptOutput(Output output) {
         retainedOutputs[(int) (nextSequence++ % RETAINED_OUTPUT_COUNT)] = output;
         unmatchedByReplica.forEach((replica, unmatched) -> {

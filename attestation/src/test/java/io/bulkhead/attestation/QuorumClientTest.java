@@ -114,6 +114,30 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
     }
 
     @Test
+    void replacesASessionSoonIfOnlyALiarCouldConfirmItsNextOutput() {
+        List.of(first, liar).forEach(replica -> replica.sendMessage(0, "a"));
+        first.sendMessage(1, "b");
+        List.of(first, second, new FakeReplica("third")).forEach(replica -> replica.sendMessage(2, "c"));
+
+        runTicks(500);
+
+        assertThat(events).containsExactly("connected", "a", "disconnected");
+    }
+
+    @Test
+    void liarAndOneLateReplicaDoNotEndASessionThatTheOthersServe() {
+        List.of(liar, new FakeReplica("third")).forEach(replica -> replica.sendMessage(100, "later"));
+
+        for (int sequence = 0; sequence < 10; sequence++) {
+            runTicks(300);
+            first.sendMessage(sequence, "a");
+            second.sendMessage(sequence, "a");
+        }
+
+        assertThat(events).hasSize(11).doesNotContain("disconnected");
+    }
+
+    @Test
     void endsASessionAtOnceWhenTwoReplicasAreLost() {
         List.of(first, second).forEach(replica -> replica.sendMessage(0, "a"));
         client.onDisconnected(liar);
@@ -222,6 +246,13 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
         while (!tasks.isEmpty()) {
             tasks.remove().run();
         }
+    }
+
+    private void runTicks(long durationMs) {
+        for (long timeMs = 0; timeMs < durationMs; timeMs += QuorumClient.TICK_INTERVAL_MS) {
+            client.tick();
+        }
+        runTasks();
     }
 
     private final class FakeReplica implements Connection<SignedInput> {

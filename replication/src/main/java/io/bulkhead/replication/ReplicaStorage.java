@@ -48,23 +48,23 @@ public final class ReplicaStorage {
         if (Files.exists(backupFile)) {
             throw new IOException("backup file " + backupFile + " already exists");
         }
-        Map<Path, InputStream> files = openFiles(directory);
         Path partialFile = Path.of(backupFile + ".partial");
+        Path staging = Files.createTempDirectory(backupFile.toAbsolutePath().resolveSibling(""), ".backup");
         try {
+            copyVerifiedFiles(directory, staging);
             Files.deleteIfExists(partialFile);
             Files.createFile(
                     partialFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(partialFile))) {
-                for (Map.Entry<Path, InputStream> file : files.entrySet()) {
-                    zip.putNextEntry(
-                            new ZipEntry(directory.relativize(file.getKey()).toString()));
-                    file.getValue().transferTo(zip);
+                for (Path file : listFiles(staging)) {
+                    zip.putNextEntry(new ZipEntry(staging.relativize(file).toString()));
+                    Files.copy(file, zip);
                 }
             }
             ReplicaDirectory.sync(partialFile);
             Files.move(partialFile, backupFile, StandardCopyOption.ATOMIC_MOVE);
         } finally {
-            closeAll(files);
+            FileUtils.deleteFully(staging);
             Files.deleteIfExists(partialFile);
         }
     }
@@ -112,6 +112,36 @@ public final class ReplicaStorage {
             }
         }
         ReplicaDirectory.sync(file);
+    }
+
+    /** A write in progress looks like damage, but only in one attempt. */
+    private static void copyVerifiedFiles(Path directory, Path staging) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            Map<Path, InputStream> files = openFiles(directory);
+            try {
+                for (Map.Entry<Path, InputStream> file : files.entrySet()) {
+                    Path copy = staging.resolve(directory.relativize(file.getKey()));
+                    Files.createDirectories(copy.resolveSibling(""));
+                    Files.copy(file.getValue(), copy);
+                }
+            } finally {
+                closeAll(files);
+            }
+            try {
+                BackupVerifier.verifyFiles(listFiles(staging));
+                return;
+            } catch (IOException | RuntimeException e) {
+                if (attempt == MAX_OPEN_ATTEMPTS) {
+                    throw new IOException(
+                            "the store in directory " + directory + " is damaged: " + e.getMessage()
+                                    + ". Back up another replica, and restart this one so that its peers repair it",
+                            e);
+                }
+                for (Path copy : listFiles(staging)) {
+                    Files.delete(copy);
+                }
+            }
+        }
     }
 
     /** Opens a set of files that existed together. An open file stays readable when the replica purges it. */

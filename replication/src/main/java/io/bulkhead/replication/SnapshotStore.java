@@ -70,7 +70,20 @@ final class SnapshotStore implements StateMachineStorage {
         }
     }
 
+    static boolean isSnapshot(Path file) {
+        return SimpleStateMachineStorage.SNAPSHOT_REGEX
+                .matcher(file.getFileName().toString())
+                .matches();
+    }
+
     static Tables read(Path file) throws IOException {
+        byte[] bytes = readVerifiedBytes(file);
+        Tables tables = new Tables();
+        tables.applyRecords(CodedInputStream.newInstance(bytes, Integer.BYTES, bytes.length - 2 * Integer.BYTES));
+        return tables;
+    }
+
+    static byte[] readVerifiedBytes(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         int checksumOffset = bytes.length - Integer.BYTES;
         CRC32C checksum = new CRC32C();
@@ -80,9 +93,7 @@ final class SnapshotStore implements StateMachineStorage {
             throw new IOException("snapshot " + file + " is corrupt: its checksum does not match");
         }
         UnsupportedFormatException.checkVersion(file, buffer.getInt(0), FORMAT_VERSION);
-        Tables tables = new Tables();
-        tables.applyRecords(CodedInputStream.newInstance(bytes, Integer.BYTES, checksumOffset - Integer.BYTES));
-        return tables;
+        return bytes;
     }
 
     /** Writes the file for the next {@link #publish}, and returns its size. */
@@ -120,10 +131,7 @@ final class SnapshotStore implements StateMachineStorage {
 
     private List<Path> listSnapshots() throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
-            return files.filter(file -> SimpleStateMachineStorage.SNAPSHOT_REGEX
-                            .matcher(file.getFileName().toString())
-                            .matches())
-                    .toList();
+            return files.filter(SnapshotStore::isSnapshot).toList();
         }
     }
 

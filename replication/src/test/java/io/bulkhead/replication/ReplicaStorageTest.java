@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaStorageTest extends GroupFixture {
@@ -32,6 +34,42 @@ class ReplicaStorageTest extends GroupFixture {
         group.startAll();
 
         assertThat(group.awaitTermAfter(lastTerm).getValues()).isEqualTo(group.getCommittedValues());
+    }
+
+    /** Byte 8 of a segment starts the length of its first entry. */
+    @ParameterizedTest
+    @CsvSource({"5, log_inprogress, 500", "5, log_inprogress, 8", "200, log_, 500", "200, snapshot, 500"})
+    void refusesToBackUpADamagedFile(int valueCount, String filePrefix, int offset) throws Exception {
+        group.startAll();
+        group.commitValues(valueCount);
+        TestReplica replica = group.awaitLeader();
+        group.stopAll();
+        Path file = replica.findFiles(filePrefix).get(0);
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[offset] ^= (byte) 0x80;
+        Files.write(file, bytes);
+        Path backup = directory.resolve("backup.zip");
+
+        assertThatThrownBy(() -> ReplicaStorage.backUp(replica.getDirectory(), backup))
+                .hasMessageContaining("is damaged");
+        assertThat(backup).doesNotExist();
+    }
+
+    @Test
+    void backsUpAReplicaThatIsWriting() throws Exception {
+        group.startAll();
+        Path replicaDirectory = group.awaitLeader().getDirectory();
+        FutureTask<Boolean> writer = new FutureTask<>(() -> {
+            group.commitValues(600);
+            return true;
+        });
+        new Thread(writer).start();
+
+        for (int count = 0; !writer.isDone(); count++) {
+            ReplicaStorage.backUp(replicaDirectory, directory.resolve("backup-" + count));
+        }
+
+        assertThat(writer.get()).isTrue();
     }
 
     @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Crashes and lost disks. The group's checker verifies that no committed append is lost. */
 class RestartTest {
@@ -87,6 +88,17 @@ class RestartTest {
         group.retryInputs(2_000);
         assertThat(group.replicas.getProcesses())
                 .noneMatch(process -> process.getStatus().role() == Role.WITNESS);
+    }
+
+    /** To replica 0, a liar that does not answer looks like a slow honest peer with the only other copy of a commit. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void restartedReplicaRecoversWhileAPeerWithholdsItsAnswer() {
+        group.replicas.setDropping(3, 0, true);
+
+        group.replicas.restartReplica(0, DiskFault.KEPT);
+
+        waitForRole(0, Role.WITNESS);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.child;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.state.LogBatch;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,11 +112,25 @@ public final class TrustRegistry {
             state.isSilent = record.getSilent();
             state.isBlackhole = record.getBlackhole();
             state.exclusionCount = record.getExclusionCount();
-            state.excludedUntilNs = environment.getTimeNs() + (state.isBlackhole ? EXCLUSION_NS : 0);
-            state.suspectUntilNs = environment.getTimeNs() + SUSPICION_NS;
+            state.excludedUntilNs = state.isBlackhole
+                    ? restoreEndNs(record.getExcludedUntilMs(), EXCLUSION_NS)
+                    : environment.getTimeNs();
+            state.suspectUntilNs = restoreEndNs(record.getSuspectUntilMs(), SUSPICION_NS);
+            state.lapsedSuspicionCount = record.getLapsedSuspicionCount();
             record.getEvidenceList().forEach(evidence -> state.evidence.put(evidence.getKind(), evidence));
         }
         return state;
+    }
+
+    /** The limits cover a record without an end, and a wall clock that has changed. */
+    private long restoreEndNs(long endMs, long baseDurationNs) {
+        long remainingNs = TimeUnit.MILLISECONDS.toNanos(endMs - environment.getWallTimeMs());
+        return environment.getTimeNs()
+                + Longs.constrainToRange(remainingNs, baseDurationNs, baseDurationNs << MAX_DOUBLING_COUNT);
+    }
+
+    private long toWallTimeMs(long timeNs) {
+        return environment.getWallTimeMs() + TimeUnit.NANOSECONDS.toMillis(timeNs - environment.getTimeNs());
     }
 
     /** Returns the domains that get no new transit: the quarantined ones, and the blackholes. */
@@ -324,13 +340,16 @@ public final class TrustRegistry {
         refresh(environment.getTimeNs());
     }
 
-    private static TrustRecord toRecord(DomainTrustState state) {
+    private TrustRecord toRecord(DomainTrustState state) {
         return TrustRecord.newBuilder()
                 .setQuarantined(state.isQuarantined)
                 .setSuspect(state.isSuspect)
                 .setSilent(state.isSilent)
                 .setBlackhole(state.isBlackhole)
                 .setExclusionCount(state.exclusionCount)
+                .setLapsedSuspicionCount(state.lapsedSuspicionCount)
+                .setExcludedUntilMs(state.isBlackhole ? toWallTimeMs(state.excludedUntilNs) : 0)
+                .setSuspectUntilMs(state.isSuspect ? toWallTimeMs(state.suspectUntilNs) : 0)
                 .addAllEvidence(state.evidence.values())
                 .build();
     }
