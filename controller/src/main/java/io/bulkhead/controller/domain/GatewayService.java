@@ -72,6 +72,7 @@ final class GatewayService implements PeerHandler<InteriorRequest, InteriorReply
             reply.addDrains(drain);
         }
         reply.setIsHeld(context.holds.streamLegs().anyMatch(selection::isCrossedBy))
+                .setIsReserved(selection.hasReservation())
                 .getFootprintBuilder()
                 .addAllLegIds(selection.findLegIds(context));
         return selection;

@@ -140,6 +140,9 @@ final class IngressUpdater {
         if (ingress.getRevision() != flow.request.getRevision()) {
             flow.refusal = null;
         }
+        if (flow.pathsRevision == 0 && flow.paths.isEmpty()) {
+            flow.pathsRevision = ingress.getPathsRevision();
+        }
         flow.epoch = ingress.getEpoch();
         if (ingress.getRevision() != flow.request.getRevision()
                 || ingress.getDelegated() != flow.request.getDelegated()
@@ -148,6 +151,7 @@ final class IngressUpdater {
                     .clearEpoch()
                     .clearPaths()
                     .clearWithdrawsPaths()
+                    .clearPathsRevision()
                     .build();
             flow.isRequestLogged = false;
         }

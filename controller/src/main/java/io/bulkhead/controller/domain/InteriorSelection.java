@@ -8,6 +8,7 @@ import io.bulkhead.routing.Leg;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Links and switches of this domain that are drained, or that fail with a risk. */
@@ -70,6 +71,17 @@ final class InteriorSelection {
             }
         }
         return switches.get(leg.getStartSwitch());
+    }
+
+    /** Returns whether a selected link, or a link of a selected switch, has reserved capacity. */
+    boolean hasReservation() {
+        return interior.inventory.getLinksList().stream()
+                .filter(link -> links.get(link.getNumber())
+                        || switches.get(link.getSwitchA())
+                        || switches.get(link.getSwitchB()))
+                .flatMapToInt(link -> IntStream.of(2 * link.getNumber(), 2 * link.getNumber() + 1))
+                .anyMatch(link ->
+                        interior.router.getLedger().getResidualKbps(link) < interior.graph.getCapacityKbps(link));
     }
 
     /** Returns the IDs of the installed and held legs that cross the selection, sorted. */

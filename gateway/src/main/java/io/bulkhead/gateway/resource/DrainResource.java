@@ -225,9 +225,14 @@ public final class DrainResource {
                     .setDomain(domain)
                     .addAllLegIds(reply.getFootprint().getLegIdsList());
             return fetchProgress(Scope.newBuilder().addFootprints(footprint))
-                    .map(progress ->
-                            createStatus(new DrainView(reply.getDrains(0), domain), progress, reply.getIsHeld()));
+                    .map(progress -> createStatus(
+                            new DrainView(reply.getDrains(0), domain), progress, isUnsettled(reply, progress)));
         });
+    }
+
+    /** The domain repairs its own flows without the parent, whose view of their paths may therefore be out of date. */
+    private static boolean isUnsettled(InteriorReply reply, DrainProgress progress) {
+        return reply.getIsHeld() || (reply.getIsReserved() && progress.getBlockedFlowsCount() == 0);
     }
 
     private static void requireDrained(Target target, boolean isDrained) {
@@ -236,9 +241,9 @@ public final class DrainResource {
         }
     }
 
-    private static StatusView createStatus(DrainView drain, DrainProgress progress, boolean isHeld) {
+    private static StatusView createStatus(DrainView drain, DrainProgress progress, boolean isUnsettled) {
         State state = progress.getBlockedFlowsCount() > 0 ? State.BLOCKED : State.DRAINED;
-        if (isHeld || progress.getMovingFlowCount() > 0 || progress.getUnconfirmedDomainsCount() > 0) {
+        if (isUnsettled || progress.getMovingFlowCount() > 0 || progress.getUnconfirmedDomainsCount() > 0) {
             state = State.DRAINING;
         }
         List<BlockedFlowView> blockedFlows = progress.getBlockedFlowsList().stream()

@@ -81,7 +81,7 @@ final class Evacuator {
         while (!candidates.isEmpty() && mover.canStartMove()) {
             Flow flow = candidates.remove();
             Failure failure = failures.get(flow);
-            if (shouldActivateStandby(flow) && Mover.isMovable(flow)) {
+            if (shouldActivateStandby(flow) && Mover.isIdle(flow)) {
                 mover.activateStandby(flow);
             } else if ((failure == null || nowNs >= failure.retryAtNs())
                     && Mover.isMovable(flow)
@@ -96,9 +96,10 @@ final class Evacuator {
     /** A flow that cannot move can still take its traffic off the drained elements. */
     private boolean shouldActivateStandby(Flow flow) {
         List<Path> paths = flow.getPaths();
-        return (flow.getSpec().getPinned() || failures.containsKey(flow))
+        return (findObstacle(flow) != null || failures.containsKey(flow))
                 && flow.isRoutedHere()
-                && flow.isCompliant()
+                && flow.isAligned()
+                && !flow.hasInvalidPath()
                 && paths.size() == 2
                 && drains.getSelection().listAvoidingPaths(flow).equals(paths.subList(1, 2))
                 && FlowRules.listUnimpairedPaths(flow).contains(paths.get(1));

@@ -78,7 +78,10 @@ final class Committer {
     /** Hands the present revision of a local flow to its domain. */
     void delegateFlow(Flow flow) {
         context.paths.setRefusedByDomain(flow, false);
-        sendIngress(flow, beginCommit(flow, flow.getSpec(), flow.getRevision(), List.of(), List.of()));
+        sendIngress(
+                flow,
+                beginCommit(flow, flow.getSpec(), flow.getRevision(), List.of(), List.of())
+                        .setPathsRevision(flow.getPathsRevision()));
     }
 
     /** Without any path, this withdraws those that {@code direction} has. */

@@ -15,11 +15,14 @@ public final class Mover {
 
     private static final int MAX_ACTIVE_MOVE_COUNT = 512;
 
-    /** With more flows than this queued or in an update, a failure is being repaired, and no move starts. */
+    /** With more flows than this queued or in an update, a failure is being repaired, and moves yield. */
     private static final int BUSY_UPDATE_COUNT = 2 * MAX_ACTIVE_MOVE_COUNT;
 
     /** Frees the slot of a move whose ingress does not answer. It retires nothing. */
     private final long moveTimeoutNs;
+
+    /** A domain can keep any number of its own flows in an update, so moves yield for at most this long. */
+    private final long maxYieldNs;
 
     private record ActiveMove(
             Move move, ChangeCause previousCause, int failedUpdateCount, long startNs, Consumer<Move> onEnded) {}
@@ -29,18 +32,26 @@ public final class Mover {
     private final ActiveUpdates updates;
     private final List<ActiveMove> activeMoves = new ArrayList<>();
     private int startCount;
+    private long idleNs;
+    private boolean isStarved;
 
     Mover(EngineContext context, ActiveUpdates updates, Committer committer) {
         this.context = context;
         this.committer = committer;
         moveTimeoutNs = 2 * context.settings.endpointTimeoutNs();
+        maxYieldNs = 2 * context.settings.deadlineNs();
+        idleNs = context.parent.getTimeNs();
         this.updates = updates;
     }
 
     /** Returns whether the flow was placed for its revision, and nothing else is changing its paths. */
     public static boolean isMovable(Flow flow) {
-        return flow.wasPlaced()
-                && flow.isRoutedHere()
+        return flow.wasPlaced() && isIdle(flow);
+    }
+
+    /** Returns whether this group may change the flow's paths, and nothing else is changing them. */
+    public static boolean isIdle(Flow flow) {
+        return flow.isRoutedHere()
                 && FlowTask.of(flow).move == null
                 && !flow.isDeleteRequested()
                 && !FlowTask.of(flow).isScheduled
@@ -68,7 +79,11 @@ public final class Mover {
     public boolean canStartMove() {
         return startCount < MAX_STARTS_PER_TICK
                 && activeMoves.size() < MAX_ACTIVE_MOVE_COUNT
-                && context.queue.getSize() + updates.getCount() <= BUSY_UPDATE_COUNT;
+                && (isStarved || !isBusy());
+    }
+
+    private boolean isBusy() {
+        return context.queue.getSize() + updates.getCount() > BUSY_UPDATE_COUNT;
     }
 
     /** The flow must be movable. */
@@ -83,7 +98,7 @@ public final class Mover {
         context.queue.add(flow, nowNs);
     }
 
-    /** Exchanges the roles of the two paths of a movable, aligned flow. */
+    /** Exchanges the roles of the two paths of an idle, aligned flow. */
     public void activateStandby(Flow flow) {
         startCount++;
         context.log.setCause(flow, ChangeCause.MAINTENANCE);
@@ -93,6 +108,8 @@ public final class Mover {
     /** Ends the moves that are over. The reconciler must run before the planner does again. */
     public void beginTick(long nowNs) {
         startCount = 0;
+        idleNs = isBusy() ? idleNs : nowNs;
+        isStarved = nowNs - idleNs > maxYieldNs;
         activeMoves.removeIf(active -> {
             boolean isOver = !isUpdating(active.move().flow) || nowNs - active.startNs() > moveTimeoutNs;
             if (isOver) {

@@ -209,6 +209,11 @@ final class Retirer {
 
     /** A false revision would have healthy paths replaced. */
     private static long resolveRevision(Flow direction, IngressStatus status, List<Path> livePaths) {
+        if (livePaths.isEmpty() && status.getRevision() == 0) {
+            // The source has forgotten the flow, as after a restart of its ingress switch. That does not make it a new
+            // flow.
+            return direction.getPathsRevision();
+        }
         if (direction.isDelegated() || livePaths.isEmpty() || livePaths.get(0).isPlacedByChild()) {
             return status.getRevision();
         }
