@@ -60,6 +60,7 @@ final class FakeParent implements Environment, LeaderLog {
     private long sequence;
     private long purgedSequence;
     private int submitCount;
+    private int drainScanCount;
     private int sequenceRequestCount;
     private boolean isOverloaded;
     private boolean isPaused;
@@ -115,6 +116,10 @@ final class FakeParent implements Environment, LeaderLog {
 
     synchronized int getSequenceRequestCount() {
         return sequenceRequestCount;
+    }
+
+    synchronized int getDrainScanCount() {
+        return drainScanCount;
     }
 
     synchronized int getSubmitCount() {
@@ -201,6 +206,7 @@ final class FakeParent implements Environment, LeaderLog {
         if (query.hasListDrains()) {
             return reply.setDrains(drains.createList()).build();
         }
+        drainScanCount++;
         Drain drain = drains.findDrain(query.getGetDrainProgress().getElement());
         if (drain != null) {
             reply.getDrainProgressBuilder()

@@ -43,6 +43,20 @@ class StaleTokenTest extends GatewayTestBase {
     }
 
     @Test
+    void rejectsRetryWithRevokedToken() throws Exception {
+        String secret = cluster.createToken("alice", "operator");
+        int laggingIndex = cluster.startGateway(Clock.systemUTC(), TIMEOUT);
+        cluster.sendRequest(0, secret, "PUT", "/v1/flows/f1", SPEC_JSON, "Idempotency-Key", "first");
+        cluster.replicas.delayOutputsUntilNextRequest(laggingIndex);
+        cluster.send("DELETE", "/v1/tokens/alice", "");
+
+        Response retry =
+                cluster.sendRequest(laggingIndex, secret, "PUT", "/v1/flows/f1", SPEC_JSON, "Idempotency-Key", "first");
+
+        assertProblem(retry, 401, "Authorization", "");
+    }
+
+    @Test
     void acceptsTokenThatAnotherGatewayCreated() throws Exception {
         int laggingIndex = cluster.startGateway(Clock.systemUTC(), TIMEOUT);
         cluster.replicas.delayOutputsUntilNextRequest(laggingIndex);

@@ -25,9 +25,19 @@ public final class ApiRequest {
     private final RoutingContext context;
     private final TokenRecord token;
     private final byte[] body;
-    private Supplier<Future<?>> revocationCheck;
+    private final Supplier<Future<?>> revocationCheck;
+    private final ResponseBudget responseBudget;
 
-    ApiRequest(RoutingContext context, TokenRecord token, byte[] body, Supplier<Future<?>> revocationCheck) {
+    /** Set once the request is a change for the parent. No later error may hide that it was applied. */
+    private volatile boolean isChange;
+
+    ApiRequest(
+            RoutingContext context,
+            TokenRecord token,
+            byte[] body,
+            Supplier<Future<?>> revocationCheck,
+            ResponseBudget responseBudget) {
+        this.responseBudget = responseBudget;
         this.revocationCheck = revocationCheck;
         this.context = context;
         this.token = token;
@@ -99,21 +109,39 @@ public final class ApiRequest {
 
     /** Encodes a large response on a worker thread, so that it delays no event. */
     public Future<Void> sendLargeJson(Supplier<Object> valueSupplier) {
-        return runOnWorker(() -> Json.encodeValue(valueSupplier.get()))
-                .compose(encoded -> sendBody(200, "application/json", encoded));
+        return runOnWorker(() -> reserveBody(Json.encodeValue(valueSupplier.get())))
+                .compose(encoded -> sendReservedBody(200, "application/json", encoded));
     }
 
     public Future<Void> sendBody(int status, String contentType, Buffer content) {
+        return sendReservedBody(status, contentType, reserveBody(content));
+    }
+
+    /** Throws 429 while too many responses are unread. A change cannot be refused afterwards. */
+    public void requireResponseCapacity() {
+        responseBudget.requireCapacity(0);
+    }
+
+    private Buffer reserveBody(Buffer content) {
+        boolean isAnonymous = token.equals(TokenRecord.getDefaultInstance());
+        responseBudget.reserveBytes(content.length(), !isChange && !isAnonymous);
+        return content;
+    }
+
+    private Future<Void> sendReservedBody(int status, String contentType, Buffer content) {
+        int length = content.length();
         return checkRevocation()
                 .compose(unused -> getResponse()
                         .setStatusCode(status)
                         .putHeader("Content-Type", contentType)
-                        .end(content));
+                        .end(content))
+                .andThen(unused -> responseBudget.releaseBytes(length));
     }
 
     /** Fails with 401 if the token is no longer active, or with 503. Every response that discloses state waits for it. */
     public Future<?> checkRevocation() {
-        return revocationCheck.get();
+        // The parent checks the token of a change, in order with it.
+        return isChange ? Future.succeededFuture() : revocationCheck.get();
     }
 
     public <T> Future<T> runOnWorker(Callable<T> task) {
@@ -129,8 +157,7 @@ public final class ApiRequest {
 
     /** Identifies this request to the parent, which audits it and executes it once per idempotency key. */
     Caller.Builder createCaller(String idempotencyKey) {
-        // The parent checks the token in order with the change. A later revocation must not hide that it was applied.
-        revocationCheck = Future::succeededFuture;
+        isChange = true;
         HttpServerRequest request = context.request();
         String target = String.join(
                 "\n", request.method().name(), request.uri(), findHeader("If-Match"), findHeader("If-None-Match"));

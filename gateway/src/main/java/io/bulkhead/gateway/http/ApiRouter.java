@@ -32,6 +32,7 @@ public final class ApiRouter {
     private final Map<String, Operation> unboundOperations;
     private final Authorizer authorizer;
     private final Admission admission = new Admission();
+    private final ResponseBudget responseBudget = new ResponseBudget();
     private final Histogram durations;
 
     public ApiRouter(Vertx vertx, JsonNode document, Authorizer authorizer, PrometheusRegistry registry) {
@@ -77,7 +78,11 @@ public final class ApiRouter {
         if (role == null) {
             validateParameterNames(context.queryParams(), operation);
             handler.apply(new ApiRequest(
-                            context, TokenRecord.getDefaultInstance(), new byte[0], Future::succeededFuture))
+                            context,
+                            TokenRecord.getDefaultInstance(),
+                            new byte[0],
+                            Future::succeededFuture,
+                            responseBudget))
                     .onFailure(context::fail);
             return;
         }
@@ -91,7 +96,8 @@ public final class ApiRouter {
                                 context,
                                 token,
                                 body,
-                                authorizer.createRevocationCheck(context.request(), operation.id(), token))))
+                                authorizer.createRevocationCheck(context.request(), operation.id(), token),
+                                responseBudget)))
                 .compose(request -> runHandler(context, operation, handler, request))
                 .onFailure(context::fail);
     }

@@ -1,6 +1,7 @@
 package io.bulkhead.gateway.http;
 
 import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.gateway.parent.ScanQueue;
 import io.bulkhead.protocol.AuditItem;
 import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.GatewayMessage;
@@ -19,9 +20,11 @@ import java.util.UUID;
 public final class ChangeSender {
     private final ParentLink parent;
     private final BatchWindow window;
+    private final ScanQueue flowScans;
 
     public ChangeSender(Vertx vertx, ParentLink parent) {
         window = new BatchWindow(vertx);
+        flowScans = new ScanQueue(vertx, parent, 1);
         this.parent = parent;
     }
 
@@ -63,7 +66,11 @@ public final class ChangeSender {
 
     /** Sends a query, which changes nothing and is not audited, and fails if the parent rejects it. */
     public Future<OperationReply> sendQuery(OperationQuery.Builder query) {
-        return sendMessage(GatewayMessage.newBuilder().setQuery(query)).map(LeaderMessage::getOperationReply);
+        GatewayMessage.Builder message = GatewayMessage.newBuilder().setQuery(query);
+        boolean scansFlows = query.hasGetDrainProgress() || query.hasListContingencies();
+        return (scansFlows ? flowScans.sendRequest(message) : parent.sendRequest(message))
+                .map(ChangeSender::requireAcceptance)
+                .map(LeaderMessage::getOperationReply);
     }
 
     public static AuditItem createAuditItem(String action, String subject, String detail) {
@@ -75,12 +82,14 @@ public final class ChangeSender {
     }
 
     private Future<LeaderMessage> sendMessage(GatewayMessage.Builder message) {
-        return parent.sendRequest(message).map(reply -> {
-            if (reply.getOutcome().getCode() != Outcome.Code.ACCEPTED) {
-                throw ProblemException.forOutcome(reply.getOutcome());
-            }
-            return reply;
-        });
+        return parent.sendRequest(message).map(ChangeSender::requireAcceptance);
+    }
+
+    private static LeaderMessage requireAcceptance(LeaderMessage reply) {
+        if (reply.getOutcome().getCode() != Outcome.Code.ACCEPTED) {
+            throw ProblemException.forOutcome(reply.getOutcome());
+        }
+        return reply;
     }
 
     /** Without a key from the client, a random one still covers this gateway's own retries. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
+import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.AuditItem;
@@ -21,6 +22,9 @@ public final class AuditResource {
     private static final int DEFAULT_PAGE_SIZE = 100;
     private static final int MAX_PAGE_SIZE = 10_000;
 
+    /** Each holds a page of entries, and may read the whole log. */
+    private static final int MAX_SEARCH_COUNT = 16;
+
     @JsonInclude(JsonInclude.Include.NON_NULL)
     private record Entry(
             long sequence,
@@ -36,13 +40,24 @@ public final class AuditResource {
     private record Page(List<Entry> entries, @Nullable String nextCursor) {}
 
     private final ParentLink parent;
+    private int searchCount;
 
     public AuditResource(ParentLink parent) {
         this.parent = parent;
     }
 
     public void bindOperations(ApiRouter router) {
-        router.bindOperation("listAuditEntries", request -> new Search(request).readNextPage());
+        router.bindOperation("listAuditEntries", this::listEntries);
+    }
+
+    private Future<?> listEntries(ApiRequest request) {
+        Search search = new Search(request);
+        if (searchCount >= MAX_SEARCH_COUNT) {
+            throw new ProblemException(
+                    429, "the gateway has " + MAX_SEARCH_COUNT + " reads of the audit log in progress");
+        }
+        searchCount++;
+        return search.readNextPage().andThen(unused -> searchCount--);
     }
 
     /** One request's scan. The parent sends raw pages; a worker thread decodes and filters them. */

@@ -31,12 +31,17 @@ public final class EventStreams implements FlowMirror.Listener {
     private static final int MAX_SUBSCRIBER_COUNT = 128;
     private static final int EVENTS_PER_WRITE = 1_024;
     private static final int EVENT_BYTES = 240;
+
+    /** Vert.x's {@code writeQueueFull} does not count the bytes of the writes that wait for the socket. */
+    private static final int MAX_UNWRITTEN_BYTES = 256 << 10;
+
     private static final long TICK_MS = 1_000;
     private static final int MAX_BLOCKED_TICK_COUNT = 30;
 
     /** Longer than an election. After that, the subscribers should try a gateway that can reach the leader. */
     private static final int MAX_LEADERLESS_TICK_COUNT = 5;
 
+    private final Vertx vertx;
     private final ParentLink parent;
     private final FlowMirror mirror;
     private final Tokens tokens;
@@ -44,6 +49,7 @@ public final class EventStreams implements FlowMirror.Listener {
     private int leaderlessTickCount;
 
     public EventStreams(Vertx vertx, ParentLink parent, Tokens tokens) {
+        this.vertx = vertx;
         this.parent = parent;
         this.mirror = parent.getMirror();
         this.tokens = tokens;
@@ -67,7 +73,7 @@ public final class EventStreams implements FlowMirror.Listener {
     @Override
     public void onChangesLost(long sequence) {
         subscribers.stream()
-                .filter(subscriber -> subscriber.sequence < sequence)
+                .filter(subscriber -> Math.max(subscriber.sequence, subscriber.resetSequence) < sequence)
                 .forEach(Subscriber::close);
     }
 
@@ -125,6 +131,11 @@ public final class EventStreams implements FlowMirror.Listener {
         private final ApiRequest request;
         private final HttpServerResponse response;
         private long sequence;
+
+        /** The mirror's sequence when a subscriber started without flows. It needs no delete up to there. */
+        private long resetSequence;
+
+        private int unwrittenBytes;
         private int blockedTickCount;
 
         Subscriber(ApiRequest request) {
@@ -136,34 +147,44 @@ public final class EventStreams implements FlowMirror.Listener {
             subscribers.add(this);
             request.addEndHandler(() -> subscribers.remove(this));
             response.setChunked(true).putHeader("Content-Type", "text/event-stream");
-            response.drainHandler(unused -> sendEvents());
             if (mirror.canResume(afterSequence)) {
                 sequence = afterSequence;
                 response.write(": subscribed\n\n");
             } else {
                 response.write("id: 0\nevent: reset\ndata: {}\n\n");
             }
+            resetSequence = sequence == 0 ? mirror.getSequence() : 0;
             sendEvents();
         }
 
         void sendEvents() {
-            while (subscribers.contains(this) && !response.writeQueueFull() && isTokenActive()) {
+            while (subscribers.contains(this) && unwrittenBytes < MAX_UNWRITTEN_BYTES && isTokenActive()) {
                 List<FlowRecord> flows = mirror.listChanges(sequence, EVENTS_PER_WRITE);
                 if (flows.isEmpty()) {
                     return;
                 }
-                blockedTickCount = 0;
                 sequence = flows.get(flows.size() - 1).getSequence();
-                response.write(encodeEvents(flows));
+                writeChunk(encodeEvents(flows));
             }
+        }
+
+        private void writeChunk(Buffer chunk) {
+            int length = chunk.length();
+            unwrittenBytes += length;
+            // In a later event, so that a fast subscriber's backlog delays no request.
+            response.write(chunk)
+                    .onSuccess(unused -> vertx.runOnContext(event -> {
+                        unwrittenBytes -= length;
+                        blockedTickCount = 0;
+                        sendEvents();
+                    }));
         }
 
         void onTick() {
             if (!isTokenActive()) {
                 close();
-            } else if (!response.writeQueueFull()) {
-                blockedTickCount = 0;
-                response.write(": keep-alive\n\n");
+            } else if (unwrittenBytes == 0) {
+                writeChunk(Buffer.buffer(": keep-alive\n\n"));
             } else if (++blockedTickCount > MAX_BLOCKED_TICK_COUNT) {
                 subscribers.remove(this);
                 response.reset();

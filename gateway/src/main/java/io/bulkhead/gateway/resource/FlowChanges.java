@@ -130,6 +130,7 @@ public final class FlowChanges {
             throw new ProblemException(
                     429, "the gateway has " + batchBytesInProgress + " bytes of batches in progress");
         }
+        request.requireResponseCapacity();
         batchBytesInProgress += request.getBodyLength();
         return request.runOnWorker(() -> parseBatch(request.parseObject("requests", "dry_run")))
                 .compose(batch -> sender.submitFlowChanges(request, batch.submit())

@@ -6,6 +6,7 @@ import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.parent.FlowMirror;
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.gateway.parent.ScanQueue;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.RefusalReason;
@@ -28,6 +29,10 @@ public final class FlowQueries {
     private static final int DEFAULT_PAGE_SIZE = 1_000;
     private static final int MAX_PAGE_SIZE = 10_000;
     private static final long MAX_WAIT_MS = 60_000;
+
+    /** During a large reroute, each scans a queue of up to 300,000 changes. */
+    private static final int MAX_HISTORY_REQUEST_COUNT = 16;
+
     private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]{1,3})?)(ms|s|m)");
 
     private record Page(List<FlowView> flows, @Nullable String nextCursor, long sequence) {}
@@ -46,11 +51,13 @@ public final class FlowQueries {
     private final ParentLink parent;
     private final FlowMirror mirror;
     private final FlowWaiters waiters;
+    private final ScanQueue historyScans;
 
     public FlowQueries(Vertx vertx, ParentLink parent) {
         this.parent = parent;
         this.mirror = parent.getMirror();
         this.waiters = new FlowWaiters(vertx);
+        this.historyScans = new ScanQueue(vertx, parent, MAX_HISTORY_REQUEST_COUNT);
         mirror.addListener(waiters);
     }
 
@@ -109,7 +116,8 @@ public final class FlowQueries {
         String id = request.getPathId("id");
         return parent.awaitCurrentMirror().compose(unused -> {
             String source = requireFlow(id).getSpec().getSource();
-            return parent.sendRequest(GatewayMessage.newBuilder()
+            return historyScans
+                    .sendRequest(GatewayMessage.newBuilder()
                             .setGetHistory(GetHistory.newBuilder().setFlowId(id)))
                     .map(reply -> reply.getFlowHistory().getEntriesList().stream()
                             .map(entry -> describeEntry(source, entry))

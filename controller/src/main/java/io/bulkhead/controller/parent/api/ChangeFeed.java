@@ -26,8 +26,8 @@ public final class ChangeFeed {
         boolean needsReset;
         boolean hasGaps;
 
-        /** The purged sequence when the subscriber last had a consistent mirror, or none at all. */
-        long purgedSequence;
+        /** The feed's sequence at the last reset. The subscriber has no flow that was deleted up to there. */
+        long resetSequence;
     }
 
     private final Map<Connection<LeaderMessage>, Cursor> cursors = new LinkedHashMap<>();
@@ -87,12 +87,15 @@ public final class ChangeFeed {
 
     private FlowFeed advanceCursor(Cursor cursor) {
         // A subscriber behind a newly purged tombstone would never learn of that delete.
-        boolean isReset =
-                cursor.needsReset || (cursor.sequence < purgedSequence && cursor.purgedSequence < purgedSequence);
+        boolean isReset = cursor.needsReset || Math.max(cursor.sequence, cursor.resetSequence) < purgedSequence;
+        if (isReset) {
+            // An earlier record of a deleted flow would stay in the mirror if its tombstone is dropped during the copy.
+            compact();
+            cursor.resetSequence = sequence;
+        }
         int fromIndex = isReset ? 0 : findIndexAfter(cursor.sequence);
         int toIndex = Math.min(records.size(), fromIndex + MAX_RECORDS_PER_MESSAGE);
         cursor.needsReset = false;
-        cursor.purgedSequence = purgedSequence;
         cursor.sequence =
                 toIndex == records.size() ? sequence : records.get(toIndex - 1).getSequence();
         FlowFeed.Builder feed = FlowFeed.newBuilder();

@@ -88,6 +88,44 @@ class ChangeFeedTest {
     }
 
     @Test
+    void firstCopyHasNoRecordOfPurgedFlow() {
+        feed.append(List.of(createRecord("purged", 1, FlowState.INSTALLED)), 0);
+        feed.append(createRecords(2, 5_000), 0);
+        feed.append(List.of(createRecord("purged", 5_001, FlowState.DELETED)), 5_001);
+        feed.subscribe(subscriber, 0);
+        feed.sendChanges();
+
+        feed.append(createRecords(5_002, 40_000), 5_001);
+        while (feed.sendChanges()) {}
+
+        assertThat(subscriber.getSequences().stream()
+                        .filter(sequence -> sequence == 1 || sequence == 5_001)
+                        .toList())
+                .isNotEqualTo(List.of(1L));
+    }
+
+    @Test
+    void firstCopyIsResetOnlyByPurgeOfLaterDelete() {
+        feed.append(createRecords(1, 9_000), 0);
+        feed.append(List.of(createRecord("earlier", 9_001, FlowState.DELETED)), 0);
+        feed.subscribe(subscriber, 0);
+        feed.sendChanges();
+
+        feed.append(List.of(createRecord("flow-1", 9_002, FlowState.DELETED)), 9_001);
+        feed.sendChanges();
+        feed.append(List.of(), 9_002);
+        feed.sendChanges();
+
+        assertThat(subscriber.feeds).map(FlowFeed::getReset).containsExactly(true, false, true);
+    }
+
+    private static List<FlowRecord> createRecords(long firstSequence, long lastSequence) {
+        return LongStream.rangeClosed(firstSequence, lastSequence)
+                .mapToObj(sequence -> createRecord("flow-" + sequence, sequence, FlowState.INSTALLED))
+                .toList();
+    }
+
+    @Test
     void slowSubscriberGetsOnlyTheLatestRecordOfEachFlow() {
         feed.subscribe(subscriber, 0);
         subscriber.isWritable = false;

@@ -1,0 +1,116 @@
+package io.bulkhead.gateway;
+
+import static io.bulkhead.gateway.TestCluster.ADMIN_TOKEN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Many readers, and readers that stop reading. */
+class ReadOverloadTest extends GatewayTestBase {
+    private static final String OK = "HTTP/1.1 200 OK";
+
+    private final List<Socket> sockets = new ArrayList<>();
+
+    @AfterEach
+    void closeSockets() throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    /** The events take 11 MB, which exceeds the socket buffers. */
+    @Test
+    void queuesNoBacklogForStreamAndKeepsItsFirstPassThroughPurge() throws Exception {
+        List<String> ids = cluster.putFlows(50_001);
+        cluster.createClient().deleteFlow(ids.get(0));
+        BufferedReader stream = sendRequest("/v1/events?after=0");
+        assertThat(stream.readLine()).isEqualTo(OK);
+
+        cluster.parent.purgeDeletedFlows();
+        cluster.installFlows(ids.subList(1, ids.size()));
+        cluster.send("GET", "/v1/status", "");
+
+        int pendingCount = 0;
+        for (int installedCount = 0; installedCount < ids.size() - 1; ) {
+            String line = stream.readLine();
+            assertThat(line).as("the end of the chunked body").isNotEqualTo("0");
+            pendingCount += line.contains("\"pending\"") ? 1 : 0;
+            installedCount += line.contains("\"installed\"") ? 1 : 0;
+        }
+        assertThat(pendingCount).isLessThan(40_000);
+    }
+
+    /** A page takes 13 MB. */
+    @Test
+    void refusesLargeResponsesWhileTooManyAreUnread() throws Exception {
+        cluster.refuseFlows(cluster.putFlows(10_000), "x".repeat(1_000));
+        List<String> statusLines = new ArrayList<>();
+        for (int count = 0; count < 12; count++) {
+            statusLines.add(sendRequest("/v1/flows?limit=10000").readLine());
+        }
+
+        assertThat(statusLines).contains(OK, "HTTP/1.1 429 Too Many Requests");
+        assertThat(cluster.send("GET", "/v1/flows?limit=100", "").getStatus()).isEqualTo(200);
+        assertThat(cluster.send("POST", "/v1/flows:batch", "{\"requests\": []}").getStatus())
+                .isEqualTo(200);
+
+        closeSockets();
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> cluster.send("GET", "/v1/flows?limit=10000", "").getStatus() == 200);
+    }
+
+    @Test
+    void sharesOneScanAmongWaitingReadsOfDrain() throws Exception {
+        cluster.send("PUT", "/v1/drains/link/west-core", "{}");
+        List<Socket> connections = new ArrayList<>();
+        for (int count = 0; count < 40; count++) {
+            connections.add(openConnection());
+        }
+        cluster.parent.setPaused(true);
+        List<BufferedReader> responses = new ArrayList<>();
+        for (Socket connection : connections) {
+            responses.add(sendRequest(connection, "/v1/drains/link/west-core"));
+        }
+        cluster.send("GET", "/healthz", "");
+        cluster.parent.setPaused(false);
+
+        for (BufferedReader response : responses) {
+            assertThat(response.readLine()).isEqualTo(OK);
+        }
+        assertThat(cluster.parent.getDrainScanCount()).isLessThan(10);
+    }
+
+    private Socket openConnection() throws IOException {
+        URI uri = URI.create(cluster.getUrl(0));
+        SSLSocket socket =
+                (SSLSocket) cluster.createSslContext().getSocketFactory().createSocket();
+        sockets.add(socket);
+        socket.setReceiveBufferSize(1 << 17);
+        socket.connect(new InetSocketAddress(uri.getHost(), uri.getPort()));
+        socket.startHandshake();
+        return socket;
+    }
+
+    private BufferedReader sendRequest(String path) throws IOException {
+        return sendRequest(openConnection(), path);
+    }
+
+    private static BufferedReader sendRequest(Socket socket, String path) throws IOException {
+        String head =
+                "GET " + path + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + ADMIN_TOKEN + "\r\n\r\n";
+        socket.getOutputStream().write(head.getBytes(UTF_8));
+        return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+    }
+}
