@@ -2,6 +2,7 @@
 # Builds network.json from Open vSwitch, with one network namespace per domain and per endpoint. Needs root.
 #   ovs.sh up DEPLOYMENT
 #   ovs.sh down DEPLOYMENT
+# It leaves the machine's socket buffers alone. For bursts of more than about 100 frames, first set the sysctls of docs/switches.md.
 set -euo pipefail
 shopt -s inherit_errexit
 
@@ -34,7 +35,7 @@ list_address_conflicts() {
 check_preconditions() {
     local name file conflicts
     ((EUID == 0)) || exit_with_error "up needs root"
-    for name in ip ss ethtool ovs-vsctl ovs-vswitchd ovsdb-server ovsdb-tool; do
+    for name in ip ss tc ethtool ovs-vsctl ovs-vswitchd ovsdb-server ovsdb-tool; do
         command -v "$name" >/dev/null || exit_with_error "$name is not installed"
     done
     for name in "${domains[@]}"; do
@@ -92,11 +93,14 @@ add_domain() {
 
 # Arguments: switch, datapath ID. A switch's name is its domain's, a dash and a number.
 add_switch() {
-    local domain=${1%-*} controllers
+    local domain=${1%-*} controller controllers
     mapfile -t controllers < <(grep -oE '[0-9.]+:[0-9]+' "$deployment/switches-$domain/config.json")
     configure_ovs "$domain" add-br "$1" -- set Bridge "$1" datapath_type=netdev fail_mode=secure protocols=OpenFlow13 \
         other_config:disable-in-band=true "other_config:datapath-id=$(printf %016x "$2")" \
         -- set-controller "$1" "${controllers[@]/#/ssl:}"
+    for controller in $(configure_ovs "$domain" --bare --columns=controller list Bridge "$1"); do
+        configure_ovs "$domain" set Controller "$controller" max_backoff=1000 controller_queue_size=512 inactivity_probe=15000
+    done
 }
 
 # Arguments: switch, port, further settings of the interface.
@@ -107,11 +111,34 @@ add_port() {
     configure_ovs "$domain" add-port "$switch" "$switch.$port" -- set Interface "$switch.$port" ofport_request="$port" "$@"
 }
 
+# Arguments: switch, port. Adds the port with BFD and the queues of docs/switches.md, for the 1 Gbit/s of network.json.
+add_link_port() {
+    local device=$1.$2 kbps=1000000 queue address
+    local burst=$((kbps / 8 + 1600))
+    add_port "$1" "$2" bfd:enable=true bfd:min_rx=250 bfd:min_tx=250 \
+        -- set Port "$device" qos=@qos -- --id=@qos create QoS type=linux-noop >/dev/null
+    {
+        echo "qdisc replace dev $device root handle 1: htb default 1"
+        echo "class add dev $device parent 1: classid 1:1 htb rate ${kbps}kbit burst $burst cburst $burst quantum 1600"
+        echo "qdisc add dev $device parent 1:1 handle 10: htb default 5"
+        for queue in 0 1 2 3 4; do
+            echo "class add dev $device parent 10: classid 10:$((queue + 1)) htb prio $queue rate 1tbit burst 1g cburst 1g quantum 1600"
+            echo "qdisc add dev $device parent 10:$((queue + 1)) bfifo limit $((kbps * 5500 / 8))"
+        done
+        for queue in 1 2 3 4; do
+            echo "filter add dev $device parent 10: protocol all prio 1 u32 match ether dst 06:42:48:00:01:0$queue flowid 10:$((queue + 1))"
+        done
+        for address in 00:23:20:00:00:01 06:42:48:00:00:01; do
+            echo "filter add dev $device parent 10: protocol all prio 1 u32 match ether dst $address flowid 10:1"
+        done
+    } | ip netns exec "bulkhead-${1%-*}" tc -batch -
+}
+
 # Arguments: switch, port, switch, port. The MTU leaves room for labels.
 add_link() {
     ip link add "$1.$2" mtu 1600 netns "bulkhead-${1%-*}" type veth peer name "$3.$4" mtu 1600 netns "bulkhead-${3%-*}"
-    add_port "$1" "$2" bfd:enable=true bfd:min_rx=250 bfd:min_tx=250
-    add_port "$3" "$4" bfd:enable=true bfd:min_rx=250 bfd:min_tx=250
+    add_link_port "$1" "$2"
+    add_link_port "$3" "$4"
 }
 
 # Arguments: endpoint, switch, port, IP address, MAC address.

@@ -72,6 +72,7 @@ class ExampleScriptIT {
                         "$script" up "$grid"
                         running=$(print_state)
                         ip route get 192.0.2.10 | grep bh-east
+                        test "$(ip netns exec bulkhead-west tc qdisc show dev west-1.1 | grep -c bfifo)" = 5
                         if "$script" up "$grid"; then exit 1; fi
                         diff <(echo "$running") <(print_state)
                         "$script" down "$grid"
