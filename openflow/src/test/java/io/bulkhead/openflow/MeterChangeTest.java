@@ -58,6 +58,19 @@ class MeterChangeTest {
         assertThat(sendUntilMetered(isHop)).isGreaterThan(getLimit(isHop).burstKbit() - 2 * FRAME_KBIT);
     }
 
+    @Test
+    void throttleTakesBackRefillOfModificationThatRevealsExcess() {
+        // The first modification gives the first reading, and each burst exceeds 1 s of the rate.
+        for (int change = 0; change < 3; change++) {
+            putHop(QueueModel.getHopLimit(RESERVED_KBPS + change * 10, BULK));
+            sendUntilMetered(true);
+        }
+
+        putHop(QueueModel.getHopLimit(RESERVED_KBPS, BULK));
+
+        assertThat(sendUntilMetered(true)).isLessThan(3 * FRAME_KBIT);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void conformingSenderLosesNothingWhileRateChanges(boolean isHop) {

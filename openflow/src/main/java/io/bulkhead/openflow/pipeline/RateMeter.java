@@ -78,6 +78,11 @@ final class RateMeter {
         return isThrottled;
     }
 
+    /** Returns whether a reading has started a throttle that {@link #updateAppliedLimit} has not applied. */
+    boolean isThrottleDue() {
+        return isThrottled && !isThrottleApplied;
+    }
+
     void setDesiredLimit(MeterLimit limit, long nowMs) {
         if (!limit.equals(desired)) {
             MeterLimit previous = desired;

@@ -41,7 +41,10 @@ public final class RateMeters {
 
         @Override
         public Consumer<MeterStatistics> startReading(boolean precedesChange) {
-            return meter.startReading(precedesChange).andThen(statistics -> trackIfTransient(key, meter));
+            return meter.startReading(precedesChange).andThen(statistics -> {
+                trackIfTransient(key, meter);
+                isThrottleDue |= meter.isThrottleDue();
+            });
         }
     }
 
@@ -53,6 +56,7 @@ public final class RateMeters {
 
     private long timeMs;
     private boolean hasReadSwitch;
+    private boolean isThrottleDue;
 
     RateMeters(StagedRules rules, TableCapacity capacity) {
         this.rules = rules;
@@ -71,9 +75,15 @@ public final class RateMeters {
         return isChanged;
     }
 
+    /** Returns whether {@link #advanceTime} has a modification that should not wait for the next tick. */
+    public boolean isThrottleDue() {
+        return isThrottleDue;
+    }
+
     /** Returns the modifications that are due after another {@code elapsedMs}. */
     public ChangeSet advanceTime(long elapsedMs) {
         timeMs += elapsedMs;
+        isThrottleDue = false;
         ChangeSet changes = new ChangeSet();
         for (LongIterator keys = transientKeys.iterator(); keys.hasNext(); ) {
             long key = keys.nextLong();

@@ -237,7 +237,12 @@ final class ManagedSwitch implements SessionHandler {
         closeChanges();
         monitor.onTick();
         sendGeneration();
-        reviewMeters();
+        reviewMeters(SwitchDriver.TICK_INTERVAL_MS);
+        if (phase == Phase.WRITING) {
+            tables.getRateMeters()
+                    .listThrottledRules()
+                    .forEach(rule -> meterReader.requestReading(getSession(), rule, false));
+        }
         if (session == null || phase == Phase.WAITING_FOR_ADOPTION) {
             if (remainingConnectTicks > 0 && --remainingConnectTicks == 0) {
                 reportUnavailable(session == null ? "is not connected" : "has rules that lead to an unread switch");
@@ -260,20 +265,14 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     /** In any phase but WRITING, the coming comparison will find the changes. */
-    private void reviewMeters() {
-        ChangeSet changeSet = tables.getRateMeters().advanceTime(SwitchDriver.TICK_INTERVAL_MS);
-        if (phase != Phase.WRITING) {
-            return;
-        }
+    private void reviewMeters(long elapsedMs) {
+        ChangeSet changeSet = tables.getRateMeters().advanceTime(elapsedMs);
         List<byte[]> changes = changeSet.toMessages();
-        if (!changes.isEmpty()) {
+        if (phase == Phase.WRITING && !changes.isEmpty()) {
             meterReader.sendChanges(getSession(), changeSet, changes);
             barriers.sendBarrier(getSession());
             auditor.recordChanges(changes);
         }
-        tables.getRateMeters()
-                .listThrottledRules()
-                .forEach(rule -> meterReader.requestReading(getSession(), rule, false));
     }
 
     /** A synchronization writes the rejected rules again. The delay lets the listener withdraw them first. */
@@ -290,7 +289,15 @@ final class ManagedSwitch implements SessionHandler {
 
     @Override
     public void onMessage(byte[] message) {
-        if (counterReader.handleReply(message) || meterReader.handleReply(message)) {
+        if (counterReader.handleReply(message)) {
+            return;
+        }
+        if (meterReader.handleReply(message)) {
+            // The modification that followed the reading has just refilled the bucket.
+            if (tables.getRateMeters().isThrottleDue()) {
+                closeChanges();
+                reviewMeters(0);
+            }
             return;
         }
         switch (Wire.getType(message)) {
