@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A flow and a transit route share a leg from the first switch to the last one's boundary port. */
 class QueueAndMeterTest {
@@ -79,9 +80,13 @@ class QueueAndMeterTest {
     @ParameterizedTest
     @ValueSource(ints = {QueueClasses.EXPEDITED, QueueClasses.STANDARD, QueueClasses.BULK})
     void hopPassesBacklogOfItsClassAtOnce(int queueClass) {
+        assertHopPassesBacklog(queueClass, QueueModel.getMaxDelayMs(queueClass));
+    }
+
+    private void assertHopPassesBacklog(int queueClass, long delayMs) {
         putRules(queueClass, 4000);
         List<Output> backlog = new ArrayList<>();
-        while (domain.timeNs <= QueueModel.getMaxDelayMs(queueClass) * 1_000_000) {
+        while (domain.timeNs <= delayMs * 1_000_000) {
             List<Output> outputs = domain.sendFrame(FIRST, SOURCE.getSwitchPort(), flowFrame);
             backlog.addAll(outputs);
             domain.timeNs += outputs.isEmpty() ? SECOND_NS / 1000 : 0;
@@ -90,6 +95,44 @@ class QueueAndMeterTest {
         assertThat(backlog)
                 .allMatch(output -> !domain.sendFrame(FIRST, BOUNDARY_SWITCH_PORT, output.frame())
                         .isEmpty());
+    }
+
+    /** A link that flows may reserve completely has no room for their labels. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowPassesItsWholeBandwidth() {
+        putRules(QueueClasses.STANDARD, 1000);
+        for (; domain.timeNs < DURATION_S * SECOND_NS; domain.timeNs += 8 * SECOND_NS / 1000) {
+            assertThat(sendThroughBothMeters(1000)).hasSize(1);
+        }
+    }
+
+    /** A meter counts no padding, and only a second meter for each flow could limit its packets. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void floodOfUnpaddedFramesStaysWithinReservation() {
+        putRules(QueueClasses.STANDARD, 1000);
+        byte[] frame = Arrays.copyOf(flowFrame, 42);
+        sendUntilMetered(SOURCE.getSwitchPort(), frame);
+        domain.timeNs += SECOND_NS / 10;
+
+        assertThat(sendUntilMetered(SOURCE.getSwitchPort(), frame)).isLessThanOrEqualTo(100_000 + 8 * 50);
+    }
+
+    /** Strict priority bounds no delay, and a hop cannot tell a backlog from a neighbour's excess. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void hopPassesBacklogBeyondDelayOfItsClass() {
+        assertHopPassesBacklog(QueueClasses.BULK, QueueModel.BUFFER_MS);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowPassesFragments() {
+        putRules(QueueClasses.STANDARD, 1000);
+        ByteBuffer.wrap(flowFrame).putShort(20, (short) 0x2000);
+
+        assertThat(domain.sendFrame(FIRST, SOURCE.getSwitchPort(), flowFrame)).hasSize(1);
     }
 
     @Test

@@ -21,17 +21,19 @@ import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.openflow.TestFrames.Label;
 import java.util.HexFormat;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each line of the resource is a switch number and a message that version 0.2.0 sent for {@link #startLeader}. */
+/** Each line of a resource is a switch number and a message that a release sent for {@link #startLeader}. */
 class UpgradeTest {
     private static final int ROUTE = 500;
     private static final long RATE_KBPS = 100_000;
 
-    @Test
-    void replacesRulesOfPreviousVersionWithoutLoss() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"rules-0.2.0.txt", "rules-0.3.0.txt"})
+    void replacesRulesOfPreviousVersionWithoutLoss(String resource) throws Exception {
         TestDomain domain = new TestDomain();
-        for (String line : Resources.readLines(Resources.getResource(UpgradeTest.class, "rules-0.2.0.txt"), US_ASCII)) {
+        for (String line : Resources.readLines(Resources.getResource(UpgradeTest.class, resource), US_ASCII)) {
             byte[] message = HexFormat.of().parseHex(line.substring(2));
             domain.switches.get(line.charAt(0) - '0').getTables().applyChange(message, 0);
         }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flows within their rate and burst lose no packet. The links have no queues, so a backlog is an extra latency. */
 class ConformingTrafficTest {
@@ -94,17 +95,29 @@ class ConformingTrafficTest {
 
     @Test
     void deletionDropsNoPacketOnLongPath() {
+        assertDeletionDropsNoPacket(6_000_000);
+    }
+
+    /** The drain time counts at most 10 s of latency. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void deletionDropsNoPacketOnPathBeyondDrainTime() {
+        assertDeletionDropsNoPacket(18_000_000);
+    }
+
+    private void assertDeletionDropsNoPacket(int latencyUs) {
         NetworkBuilder builder = new NetworkBuilder();
         var source = builder.addDomain("a", 3);
         var destination = builder.addDomain("e", 2);
-        builder.addLink(source.get(0), source.get(1), 6_000_000, NARROW_KBPS, List.of());
+        builder.addLink(source.get(0), source.get(1), latencyUs, NARROW_KBPS, List.of());
         builder.addLink(source.get(1), source.get(2), 100, NARROW_KBPS, List.of());
         builder.addLink(source.get(2), destination.get(1), 100, NARROW_KBPS, List.of());
         builder.addLink(destination.get(0), destination.get(1), 100, NARROW_KBPS, List.of());
         Network network = builder.build();
         Simulation simulation = new ContainmentFixture(network).simulation;
-        FlowSpec spec =
-                createFlow(1, 1_000).toBuilder().setMaxLatencyUs(7_000_000).build();
+        FlowSpec spec = createFlow(1, 1_000).toBuilder()
+                .setMaxLatencyUs(latencyUs + 1_000)
+                .build();
         installFlow(simulation, spec);
 
         sendPackets(simulation, spec, 100);
