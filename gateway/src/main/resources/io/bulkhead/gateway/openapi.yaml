@@ -985,7 +985,7 @@ components:
         moved_count: {type: integer}
         unchanged_count: {type: integer, description: Flows for which the search found nothing better.}
         skipped_count: {type: integer, description: "Flows that were pinned, refused or being changed."}
-        term: {type: integer, format: int64, description: A new term of the parent ends the reoptimization.}
+        term: {type: integer, format: int64, description: The generation of the parent.}
 
     Placement:
       type: object

@@ -107,6 +107,54 @@ class RestoredParentTest {
         assertThat(flows).map(flow -> getRecord(cluster, flow).getPathsList()).isEqualTo(paths);
     }
 
+    static Stream<Arguments> streamLossesOfTwoTiers() {
+        List<String> regions = List.of(
+                "west:a=west b=west c=east d=east e=east",
+                "most:a=most b=most c=most e=most",
+                "inner outer:a=inner c=inner inner=outer e=outer");
+        return Lists.<Object>cartesianProduct(regions, List.of(Loss.values()), List.of(false, true)).stream()
+                .map(values -> Arguments.of(values.toArray()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("streamLossesOfTwoTiers")
+    void topGroupAndARegionRecoverTogether(String groupsAndRegions, Loss loss, boolean hasLaterChanges) {
+        Cluster cluster = startCluster(groupsAndRegions.split(":", -1)[1]);
+        List<FlowSpec> flows = List.of(
+                createFlow(1).build(),
+                createFlow(2).setBidirectional(true).build(),
+                createFlow(3).setDestination(getEndpointId("a", 1)).build());
+        FlowSpec deleted = createFlow(4).build();
+        cluster.getOperator().putFlow(deleted);
+        putFlows(cluster, flows);
+        cluster.getGroups().forEach(Group::saveBackup);
+        FlowSpec later = createFlow(5).build();
+        if (hasLaterChanges) {
+            cluster.getOperator().deleteFlow(deleted.getId());
+            putFlows(
+                    cluster,
+                    List.of(flows.get(0).toBuilder().setBandwidthKbps(2_000).build(), later));
+        }
+
+        for (String id : Splitter.on(' ').split(groupsAndRegions.split(":", -1)[0])) {
+            if (loss == Loss.BACKUP) {
+                cluster.getGroup(id).restoreBackup(SECOND_NS);
+            } else {
+                cluster.getGroup(id).loseDisks(loss == Loss.OLD_DISKS, SECOND_NS);
+            }
+        }
+        restoreWithTraffic(cluster.getGroup(Network.PARENT_GROUP), flows);
+        runWithTraffic(List.of(deleted));
+
+        assertThat(fabric.walkTables(FlowKey.of(later), false)).isNull();
+        for (FlowSpec flow : flows) {
+            FlowRecord record = getRecord(cluster, flow);
+            assertThat(record.getState()).isEqualTo(FlowState.INSTALLED);
+            assertThat(record.hasHealth()).as(record.toString()).isFalse();
+            assertThat(record.getPaths(0).getBandwidthKbps()).isEqualTo(flow.getBandwidthKbps());
+        }
+    }
+
     @Test
     void networkReturnsToTheRequestsOfTheBackup() {
         Cluster cluster = startCluster("");

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.region;
 
+import com.google.common.collect.Iterables;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
@@ -328,17 +329,21 @@ final class InheritedFlows implements RouteTable.Listener {
     private void addUnknownFlow(Hello.Builder hello, Child child, SurveyedFlow surveyed) {
         long key = MIN_PROVISIONAL_KEY + unknownFlows.size();
         unknownFlows.put(key, new UnknownFlow(child, surveyed));
-        // The parent needs only the match, and the child chooses the size of the rest.
-        Ingress request = surveyed.getRequest();
-        hello.addAdoptedFlowsBuilder()
+        hello.addAdoptedFlows(createMatch(key, surveyed.getRequest()));
+        report.addStatus(replacePaths(IngressStatus.newBuilder().setFlowKey(key), surveyed));
+    }
+
+    /** The parent needs only the match, and the child chooses the size of the rest. */
+    private static Ingress.Builder createMatch(long key, Ingress request) {
+        Ingress.Builder match = Ingress.newBuilder()
                 .setFlowKey(key)
                 .setDestinationIp(request.getDestinationIp())
-                .setReverse(request.getReverse())
-                .getSpecBuilder()
+                .setReverse(request.getReverse());
+        match.getSpecBuilder()
                 .setSource(request.getSpec().getSource())
                 .setProtocolValue(request.getSpec().getProtocolValue())
                 .setPort(request.getSpec().getPort());
-        report.addStatus(replacePaths(IngressStatus.newBuilder().setFlowKey(key), surveyed));
+        return match;
     }
 
     private IngressStatus replacePaths(IngressStatus.Builder status, SurveyedFlow surveyed) {
@@ -361,8 +366,15 @@ final class InheritedFlows implements RouteTable.Listener {
                 .setReverse(flow.isReverse());
     }
 
+    /** Lists the unknown flows under the provisional keys of the same Hello, so that the parent keeps their hops. */
     void surveyFlows(PathSurvey.Builder survey) {
+        long key = MIN_PROVISIONAL_KEY;
         for (Child child : context.children().getAll()) {
+            for (SurveyedFlow unknown : engine.recovery.listUnknownFlows(child)) {
+                survey.addFlowsBuilder()
+                        .setRequest(createMatch(key++, unknown.getRequest()))
+                        .addAllPaths(Iterables.limit(unknown.getPathsList(), MAX_PATH_COUNT));
+            }
             for (Flow flow : child.ingressFlows) {
                 SurveyedFlow.Builder surveyed = survey.addFlowsBuilder()
                         .setPathsRevision(flow.getPathsRevision())

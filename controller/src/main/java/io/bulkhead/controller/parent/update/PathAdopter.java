@@ -158,6 +158,10 @@ final class PathAdopter {
         }
         if (isUnconfirmed
                 || (needsAssignment(direction) && surveyed.getRequest().getRevision() != direction.getRevision())) {
+            if (hasProvisionalKey(surveyed)) {
+                // Only a flow with an epoch is assigned to its child's entry.
+                context.paths.raiseEpoch(direction, 1);
+            }
             return false;
         }
         Child source = context.children.getSource(direction);

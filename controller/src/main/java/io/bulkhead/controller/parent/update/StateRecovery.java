@@ -49,7 +49,7 @@ public final class StateRecovery {
         /** The surveyed flows that a region's log lacks, until its parent assigns or removes them. */
         final Map<EntryMatch, SurveyedFlow> unknownFlows = new LinkedHashMap<>();
 
-        Map<Flow, SurveyedFlow> deferredFlows = Map.of();
+        Map<Flow, SurveyedFlow> deferredFlows = new LinkedHashMap<>();
 
         /** The least number of unread ports and endpoints in its Hellos. */
         int minUnreadCount = Integer.MAX_VALUE;
@@ -204,12 +204,22 @@ public final class StateRecovery {
      */
     public Hello filterHello(Child child, Hello hello) {
         Map<Long, SurveyedFlow> pendingFlows = getSource(child).pendingFlows;
+        // A region that has lost state too confirms a flow only once this group has assigned it.
+        Set<Long> unassignedKeys = new HashSet<>();
+        if (child.isRegion) {
+            hello.getAdoptedFlowsList().forEach(flow -> unassignedKeys.add(flow.getFlowKey()));
+            getSource(child)
+                    .unknownFlows
+                    .values()
+                    .forEach(flow -> unassignedKeys.remove(flow.getRequest().getFlowKey()));
+        }
         Hello.Builder filtered = hello.toBuilder();
         filtered.getReportBuilder()
                 .clearIngresses()
                 .addAllIngresses(Iterables.filter(
                         hello.getReport().getIngressesList(),
-                        status -> !pendingFlows.containsKey(status.getFlowKey())));
+                        status -> !pendingFlows.containsKey(status.getFlowKey())
+                                || unassignedKeys.contains(status.getFlowKey())));
         for (SurveyedFlow flow : hello.getSurvey().getFlowsList()) {
             if (EntryMatch.findFlow(context.parent.flows(), flow.getRequest()) == null) {
                 filtered.addAdoptedFlows(flow.getRequest());
@@ -251,8 +261,11 @@ public final class StateRecovery {
         Source source = sources.get(child);
         if (source != null) {
             source.needsSurvey |= report.getIngressesList().stream()
+                    .filter(status -> !status.getUnconfirmed())
                     .map(IngressStatus::getFlowKey)
-                    .anyMatch(source.pendingFlows::containsKey);
+                    .anyMatch(key -> source.pendingFlows.containsKey(key)
+                            || source.deferredFlows.containsKey(
+                                    context.parent.flows().findByKey(key)));
         }
     }
 
