@@ -107,6 +107,15 @@ final class InventoryUpdateTest {
                 .containsExactly("lease");
     }
 
+    @Test
+    void parentRemembersTheIdsOfRemovedDomains() throws IOException {
+        ParentInventory extended =
+                renumber(TWO_DOMAINS.replace("\"domains\": [", "\"domains\": [{\"id\": \"east\"},")).parent;
+
+        assertThat(InventoryNumbers.renumberParent(parent, extended).getRemovedDomainsList())
+                .containsExactly("east");
+    }
+
     private Update renumber(String json) throws IOException {
         Inventories split = TestNetworks.split(root, json);
         ParentInventory newParent = InventoryNumbers.renumberParent(split.parent(), parent);

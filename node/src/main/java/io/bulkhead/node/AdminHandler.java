@@ -1,14 +1,17 @@
 package io.bulkhead.node;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.deployment.administration.AdminReply;
 import io.bulkhead.deployment.administration.AdminRequest;
 import io.bulkhead.deployment.administration.ApplyInventory;
 import io.bulkhead.node.Leadership.Term;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.replication.Replica;
+import io.bulkhead.replication.Write;
 import io.bulkhead.transport.ConnectionListener;
 import io.bulkhead.transport.Identity;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +70,14 @@ record AdminHandler(Tier tier, Leadership leadership, Replica replica)
             replica.stepDown();
             return;
         }
-        term.log().append(List.of(StoredInventory.createWrite(apply.getInventory())), () -> {
+        List<Write> writes = new ArrayList<>(List.of(StoredInventory.createWrite(apply.getInventory())));
+        try {
+            writes.addAll(tier.getInventoryRules()
+                    .listChangeWrites(term.inventory(), apply.getInventory(), replica.readContents()));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("findRefusal admitted a malformed inventory", e);
+        }
+        term.log().append(writes, () -> {
             LOG.info("Stored a new inventory of {} bytes", apply.getInventory().size());
             // The administrator repeats the request, and the next leader confirms it once it uses the inventory.
             replica.stepDown();

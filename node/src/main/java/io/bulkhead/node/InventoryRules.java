@@ -66,6 +66,16 @@ enum InventoryRules {
         long getRevision(ByteString inventory) throws InvalidProtocolBufferException {
             return DomainInventory.parseFrom(inventory).getRevision();
         }
+
+        @Override
+        List<Write> listChangeWrites(ByteString present, ByteString next, StoreContents store)
+                throws InvalidProtocolBufferException {
+            BitSet changedLinks = new BitSet();
+            compareInventories(present, next).stream()
+                    .filter(change -> change.isDisruptive() && change.kind() == InventoryChange.Kind.LINK)
+                    .forEach(change -> changedLinks.set(change.number()));
+            return DomainCleanup.listWritesForChangedLinks(changedLinks, store);
+        }
     };
 
     private static final int MAX_LISTED_CONFLICTS = 20;
@@ -80,6 +90,12 @@ enum InventoryRules {
             throws InvalidProtocolBufferException;
 
     abstract long getRevision(ByteString inventory) throws InvalidProtocolBufferException;
+
+    /** Returns the writes that belong in one batch with {@code next}. */
+    List<Write> listChangeWrites(ByteString present, ByteString next, StoreContents store)
+            throws InvalidProtocolBufferException {
+        return List.of();
+    }
 
     /** Returns why {@code apply} is refused, or null. */
     @Nullable

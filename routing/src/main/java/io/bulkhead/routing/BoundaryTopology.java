@@ -249,7 +249,9 @@ public final class BoundaryTopology {
             throw new InvalidClaimException(
                     InvalidClaimException.PHANTOM_PORT,
                     "port " + Integer.toUnsignedString(port) + " is not a port of "
-                            + getDomain(domain).getId());
+                            + (domain == outsideDomain
+                                    ? "this region"
+                                    : getDomain(domain).getId()));
         }
         return exitIndexes[exit];
     }

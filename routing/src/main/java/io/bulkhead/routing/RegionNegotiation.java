@@ -35,6 +35,7 @@ public final class RegionNegotiation {
     private @Nullable Candidate candidate;
     private int answeredCount;
     private BitSet avoidedLastResorts;
+    private BitSet avoidedLinks = new BitSet(0);
 
     /** The directed links that the searches for the correction found full. */
     private BitSet fullLinks = new BitSet(0);
@@ -53,6 +54,11 @@ public final class RegionNegotiation {
         CostCorrection.Builder correction = CostCorrection.newBuilder().setEndpointUnavailable(isEndpointUnavailable);
         return new Step.Answered(
                 LegAnswer.newBuilder().setCorrection(correction).build(), List.of(), List.of());
+    }
+
+    /** Must precede {@link #advance}. The caller must not change {@code links}. */
+    public void avoidLinks(BitSet links) {
+        avoidedLinks = links;
     }
 
     /** Stores an untrusted answer to a request of the last {@link Step.Ask}. Any other answer is ignored. */
@@ -207,6 +213,7 @@ public final class RegionNegotiation {
         List<SideRequest> sides = request.message.getSidesList();
         PathConstraints common = findings.applyUnconditionalBounds(
                 request.createConstraints()
+                        .withoutLinks(avoidedLinks)
                         .withoutDomains(excludedDomains)
                         .withoutDomains(avoidedLastResorts)
                         .withoutDomains(findings.droppedDomains),

@@ -8,12 +8,14 @@ import static io.bulkhead.simulator.TestNetworks.createFlow;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.Settings;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.Site;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
@@ -21,14 +23,21 @@ import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.protocol.TrustState;
+import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.SwitchNode;
+import io.bulkhead.simulator.runtime.Conditions;
+import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -214,6 +223,78 @@ class NetworkChangeTest {
         assertThat(fixture.deliversPacket(FLOW)).isTrue();
         assertThat(fixture.getRecord(FLOW).getState()).isEqualTo(FlowState.INSTALLED);
         assertThat(fixture.getRecord(FLOW).getPaths(0).getVersion()).isEqualTo(version);
+    }
+
+    /** One group lacks a link and an endpoint, and has a further SRLG. The simulator fails on an exception. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void groupsWithDifferentInventoriesKeepWorking(long seed) {
+        Scheduler scheduler = new Scheduler(seed, null);
+        scheduler.setConditions(Conditions.FAST.withSettings(Settings.DEFAULTS.withPlans(3, 1)));
+        int tierCount = 2 + (int) (seed % 2);
+        Network network = RandomNetwork.generate(scheduler, tierCount, 1);
+        Simulation simulation = Simulation.start(
+                scheduler,
+                network,
+                RandomNetwork.drawRegions(scheduler, network, tierCount),
+                DomainWrapper.NONE,
+                ParentMode.MODEL);
+        Group group = scheduler.drawElement(simulation.cluster().getGroups());
+        SharedSrlg extraSrlg =
+                SharedSrlg.newBuilder().setNumber(9).setId("extra").build();
+        RandomGenerator random = scheduler.getRandom();
+        if (simulation.cluster().getParentInventories().containsKey(group.getId())) {
+            simulation.cluster().changeParentInventory(group.getId(), parent -> {
+                parent.addSharedSrlgs(extraSrlg);
+                if (parent.getBoundaryLinksCount() > 1) {
+                    parent.removeBoundaryLinks(random.nextInt(parent.getBoundaryLinksCount()))
+                            .getBoundaryLinksBuilder(0)
+                            .addSharedSrlgs(extraSrlg.getNumber());
+                }
+                if (parent.hasOutsideDomain()) {
+                    parent.removeEndpoints(random.nextInt(parent.getEndpointsCount()));
+                }
+            });
+        } else {
+            simulation
+                    .cluster()
+                    .changeDomainInventory(
+                            group.getId(),
+                            domain -> domain.addSharedSrlgs(extraSrlg)
+                                    .removePorts(random.nextInt(domain.getPortsCount()))
+                                    .removeEndpoints(random.nextInt(domain.getEndpointsCount()))
+                                    .getLinksBuilderList()
+                                    .forEach(link -> link.addSharedSrlgs(extraSrlg.getNumber())));
+        }
+        group.injectFault(Group.Fault.KILL, 0, false);
+        scheduler.runFor(3_000 * MILLISECOND_NS);
+
+        RandomRequests requests = new RandomRequests(simulation);
+        for (int count = 0; count < 40; count++) {
+            requests.sendRequest();
+            scheduler.runFor(100 * MILLISECOND_NS);
+        }
+        simulation.fabric().setLinkCut(scheduler.drawElement(network.links()).id(), true, 0);
+        scheduler.runFor(5_000 * MILLISECOND_NS);
+
+        assertThat(Objects.requireNonNull(simulation.getOperator().findOverview())
+                        .toString())
+                .doesNotContain(
+                        TrustState.QUARANTINED.name(), TrustState.UNREACHABLE.name(), TrustState.SUSPECT.name());
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("bulkhead.operations.seeds", 40));
+    }
+
+    @Test
+    void flowMayExcludeARemovedDomain() {
+        startNetwork();
+        changeParent(parent -> parent.addRemovedDomains("former"));
+
+        fixture.putFlow(FLOW.toBuilder().addExcludeDomains("former").build(), 1_000);
+
+        assertThat(fixture.deliversPacket(FLOW)).isTrue();
     }
 
     private void startNetwork() {

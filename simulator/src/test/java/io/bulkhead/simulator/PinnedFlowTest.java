@@ -57,6 +57,28 @@ class PinnedFlowTest {
         assertRestored(simulation, flows, seed % 4 == 0);
     }
 
+    /** The flows are placed while a link is down, so that a new search would find shorter paths. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void flowsReturnToTheirPathsInRegions(long seed) {
+        Scheduler scheduler = new Scheduler(seed, null);
+        Network network = RandomNetwork.generate(scheduler, 3, 100);
+        Simulation simulation = Simulation.start(
+                scheduler,
+                network,
+                RandomNetwork.drawRegions(scheduler, network, 3),
+                DomainWrapper.NONE,
+                ParentMode.MODEL);
+        String downLink = scheduler.drawElement(network.links()).id();
+        simulation.fabric().setLinkCut(downLink, true, 0);
+        scheduler.runFor(SECOND_NS);
+        List<FlowSpec> flows = installPinnedFlows(simulation);
+        simulation.fabric().setLinkCut(downLink, false, 0);
+        scheduler.runFor(5 * SECOND_NS);
+
+        assertRestored(simulation, flows, seed % 4 == 0);
+    }
+
     @Test
     void flowsReturnAcrossRegions() {
         Simulation simulation = Simulation.start(

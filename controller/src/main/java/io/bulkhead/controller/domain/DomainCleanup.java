@@ -32,8 +32,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fits a domain's store to another inventory. After a change that {@link DomainUsage} admitted, no leg, hop or flow is
- * affected. A backup that is older than the inventory can lose those too; its switches are ahead of it, and are adopted.
+ * Fits a domain's store to another inventory. After a change that {@link DomainUsage} admitted, the only legs and hops
+ * that go are those of plans. A backup that is older than the inventory can lose flows too; its switches are ahead of it, and are adopted.
  */
 public final class DomainCleanup {
     private record LegEnds(int startSwitch, int endSwitch, int exitPort) {}
@@ -53,6 +53,24 @@ public final class DomainCleanup {
 
     public static List<Write> listWrites(DomainInventory inventory, StoreContents store) {
         return new DomainCleanup(inventory).cleanStore(store);
+    }
+
+    /** Removes the plans' legs over links that are about to change, since the parent relies on their old properties. */
+    public static List<Write> listWritesForChangedLinks(BitSet changedLinks, StoreContents store) {
+        RecordCleaner cleaner = new RecordCleaner(store);
+        LongSet legIds = new LongOpenHashSet();
+        cleaner.cleanTable(DOMAIN_TABLE_LEGS_VALUE, StoredLeg.parser(), (id, leg) -> {
+            if (leg.getLinksList().stream().noneMatch(directedLink -> changedLinks.get(directedLink >> 1))) {
+                return leg;
+            }
+            legIds.add((long) id);
+            return null;
+        });
+        cleaner.cleanTable(
+                DOMAIN_TABLE_HOPS_VALUE,
+                StoredHop.parser(),
+                (key, hop) -> legIds.contains(hop.getHop().getLegId()) ? null : hop);
+        return cleaner.getWrites();
     }
 
     /** Retiring paths, replaced paths and activations need no cleaning: each is ignored if its leg, hop or flow is absent. */

@@ -9,28 +9,31 @@ import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.protocol.DrainList;
+import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.replication.StoreContents;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
 import java.util.Set;
 
-/** Finds what a domain's store refers to, and a later inventory must therefore keep. */
+/** Finds what the flows in a domain's store use, and a later inventory must therefore keep. */
 public final class DomainUsage {
     private DomainUsage() {}
 
     public static InventoryUsage read(DomainInventory inventory, StoreContents store) {
         InventoryUsage usage = new InventoryUsage();
-        for (StoredLeg leg : StoreTables.readTable(store, DOMAIN_TABLE_LEGS, StoredLeg.parser())) {
-            usage.switches().set(leg.getStartSwitch());
-            leg.getLinksList().forEach(directedLink -> usage.links().set(directedLink >> 1));
-            if (leg.getExitPort() >= 0) {
-                usage.boundaryLinks().set(leg.getExitPort());
-            }
-        }
-        for (StoredHop stored : StoreTables.readTable(store, DOMAIN_TABLE_HOPS, StoredHop.parser())) {
-            usage.boundaryLinks().set(stored.getHop().getEntryPort());
-            if (stored.getHop().hasEndpoint()) {
-                usage.endpoints().set(stored.getHop().getEndpoint());
+        LongSet usedLegIds = new LongOpenHashSet();
+        addHops(store, usage, usedLegIds);
+        addIngressLegs(store, usedLegIds);
+        for (long legId : usedLegIds) {
+            if (store.getTable(DOMAIN_TABLE_LEGS.getNumber()).containsKey(legId)) {
+                StoredLeg leg = StoreTables.readRecord(store, DOMAIN_TABLE_LEGS, legId, StoredLeg.parser());
+                usage.switches().set(leg.getStartSwitch());
+                leg.getLinksList().forEach(directedLink -> usage.links().set(directedLink >> 1));
+                if (leg.getExitPort() >= 0) {
+                    usage.boundaryLinks().set(leg.getExitPort());
+                }
             }
         }
         Set<String> endpointIds = new HashSet<>();
@@ -53,5 +56,42 @@ public final class DomainUsage {
         StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_DRAINS, DrainList.parser())
                 .forEach(usage::addDrains);
         return usage;
+    }
+
+    /** A dormant hop belongs to a plan, and carries no flow until an activation gives it a rate. */
+    private static void addHops(StoreContents store, InventoryUsage usage, LongSet usedLegIds) {
+        LongSet activatedKeys = new LongOpenHashSet();
+        StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS, StoredHopRates.parser())
+                .forEach(rates -> activatedKeys.addAll(rates.getKeysList()));
+        for (long key : store.getTable(DOMAIN_TABLE_HOPS.getNumber()).keySet()) {
+            Hop hop = StoreTables.readRecord(store, DOMAIN_TABLE_HOPS, key, StoredHop.parser())
+                    .getHop();
+            if (!hop.getIsDormant() || activatedKeys.contains(key)) {
+                usedLegIds.add(hop.getLegId());
+                usage.boundaryLinks().set(hop.getEntryPort());
+                if (hop.hasEndpoint()) {
+                    usage.endpoints().set(hop.getEndpoint());
+                }
+            }
+        }
+    }
+
+    /** A silent switch may still send on a retiring path. */
+    private static void addIngressLegs(StoreContents store, LongSet usedLegIds) {
+        for (StoredIngress ingress :
+                StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_INGRESSES, StoredIngress.parser())) {
+            ingress.getPathsList().forEach(path -> usedLegIds.add(path.getLegId()));
+            ingress.getRetiringPathsList().forEach(path -> usedLegIds.add(path.getLegId()));
+        }
+        for (StoredRemoval removal :
+                StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_REMOVALS, StoredRemoval.parser())) {
+            removal.getRetiringPathsList().forEach(path -> usedLegIds.add(path.getLegId()));
+        }
+        for (StoredActivation activation :
+                StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, StoredActivation.parser())) {
+            activation.getIngressesList().stream()
+                    .flatMap(ingress -> ingress.getPathsList().stream())
+                    .forEach(path -> usedLegIds.add(path.getFirstLegId()));
+        }
     }
 }

@@ -86,7 +86,8 @@ public final class Region implements Uplink.Child {
         this.context = context;
         holds = new RegionHolds(context, legs);
         CulpritSets culpritSets = new CulpritSets();
-        planner = new RegionPlanner(context, legs, holds, report, culpritSets);
+        PinnedRegionLegs pinnedLegs = new PinnedRegionLegs(context, store);
+        planner = new RegionPlanner(context, legs, pinnedLegs, holds, report, culpritSets);
         routes = new InheritedRoutes(context, store, legs, report);
         flows = new InheritedFlows(context, routes, planner, report);
         losses = new InheritedLosses(context, routes, attribution, culpritSets);

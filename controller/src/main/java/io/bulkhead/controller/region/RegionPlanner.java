@@ -48,6 +48,7 @@ final class RegionPlanner {
     private static final class Request {
         final Reserve reserve;
         final RegionRequest resolved;
+        final PinnedRegionLegs.Confinement confinement;
 
         /** Null until the request starts. */
         @Nullable
@@ -65,9 +66,10 @@ final class RegionPlanner {
         /** When it was received, or last asked its children. */
         long waitStartNs;
 
-        Request(Reserve reserve, RegionRequest resolved, long nowNs) {
+        Request(Reserve reserve, RegionRequest resolved, PinnedRegionLegs.Confinement confinement, long nowNs) {
             this.reserve = reserve;
             this.resolved = resolved;
+            this.confinement = confinement;
             waitStartNs = nowNs;
         }
 
@@ -112,6 +114,7 @@ final class RegionPlanner {
     final ConditionTable conditions;
     private final RegionContext context;
     private final RegionLegs legs;
+    private final PinnedRegionLegs pinnedLegs;
     private final RegionHolds holds;
     private final UpwardReport report;
     private final BlockedLinks blockedLinks;
@@ -133,10 +136,16 @@ final class RegionPlanner {
     private int runningSearchCount;
 
     RegionPlanner(
-            RegionContext context, RegionLegs legs, RegionHolds holds, UpwardReport report, CulpritSets culpritSets) {
+            RegionContext context,
+            RegionLegs legs,
+            PinnedRegionLegs pinnedLegs,
+            RegionHolds holds,
+            UpwardReport report,
+            CulpritSets culpritSets) {
         this.culpritSets = culpritSets;
         this.context = context;
         this.legs = legs;
+        this.pinnedLegs = pinnedLegs;
         this.holds = holds;
         this.report = report;
         blockedLinks = new BlockedLinks(context.topology());
@@ -162,7 +171,8 @@ final class RegionPlanner {
                 findIngressPaths(reserve.getFlowKey()),
                 message.getBidirectional() ? findIngressPaths(reserve.getReverseFlowKey()) : null,
                 legs::findLeg);
-        Request request = new Request(reserve, resolved, nowNs);
+        Request request =
+                new Request(reserve, resolved, pinnedLegs.confineSearch(reserve.getPinnedLegIdsList()), nowNs);
         requests.put(reserve.getFlowKey(), request);
         holds.openHold(reserve.getFlowKey(), resolved.getSourceDomain(), message.getBandwidthKbps());
         if (request.isBidirectional()) {
@@ -214,6 +224,7 @@ final class RegionPlanner {
                 request.resolved,
                 context.network().addDrainedDomains(context.trust().getExcludedDomains()),
                 context.trust().getLastResorts());
+        request.negotiation.avoidLinks(request.confinement.avoidedLinks());
         queueSearch(request);
     }
 
@@ -419,6 +430,8 @@ final class RegionPlanner {
                 .setFlowKey(request.reserve.getFlowKey())
                 .setReverseFlowKey(request.reserve.getReverseFlowKey())
                 .setDryRun(isDryRun)
+                .setIsPinned(request.reserve.getIsPinned())
+                .addAllPinnedLegIds(request.confinement.childLegIds())
                 .setExcludesImpairedLinks(request.reserve.getExcludesImpairedLinks());
         request.round = context.rounds()
                 .beginRound(template, ask.requests(), (round, lastDomain) -> onAnswered(request, round), nowNs);
@@ -459,6 +472,9 @@ final class RegionPlanner {
             request.getKeys().forEach((long flowKey) -> holds.releaseHold(flowKey));
         } else {
             holds.setLegs(reserve.getFlowKey(), answered.legs());
+            if (reserve.getIsPinned()) {
+                answered.legs().forEach(pinnedLegs::addLeg);
+            }
             if (request.isBidirectional()) {
                 holds.setLegs(reserve.getReverseFlowKey(), answered.reverseLegs());
             }

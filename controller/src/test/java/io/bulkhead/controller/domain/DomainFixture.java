@@ -79,7 +79,7 @@ final class DomainFixture {
         }
     }
 
-    private static final DomainInventory INVENTORY = createInventory();
+    static final DomainInventory INVENTORY = createInventory();
 
     final FakeEnvironment environment = new FakeEnvironment();
     FakeDataPlane dataPlane = new FakeDataPlane();

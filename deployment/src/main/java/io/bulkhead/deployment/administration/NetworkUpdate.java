@@ -126,8 +126,11 @@ public final class NetworkUpdate implements AutoCloseable {
 
     private void planParent(String group, ParentInventory running, long latestRevision, ParentInventory split) {
         ParentInventory.Builder next = split.toBuilder().setRevision(latestRevision);
-        if (group.equals(PARENT_GROUP) && flat.hasNextNumbers()) {
-            next.setNextNumbers(flat.getNextNumbers());
+        if (group.equals(PARENT_GROUP)) {
+            next.addAllRemovedDomains(flat.getRemovedDomainsList());
+            if (flat.hasNextNumbers()) {
+                next.setNextNumbers(flat.getNextNumbers());
+            }
         }
         if (next.build().equals(running)) {
             unchangedInventories.put(group, running);

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -76,6 +77,10 @@ public final class InventoryNumbers {
                 .addAllBoundaryLinks(sortByNumber(newLinks, BoundaryLink::getNumber))
                 .addAllEndpoints(sortByNumber(newEndpoints, EndpointEntry::getNumber))
                 .addAllSharedSrlgs(sortByNumber(newSrlgs.stream(), SharedSrlg::getNumber));
+        Set<String> removedDomains = new TreeSet<>(previous.getRemovedDomainsList());
+        previous.getDomainsList().forEach(domain -> removedDomains.add(domain.getId()));
+        newDomains.forEach(domain -> removedDomains.remove(domain.getId()));
+        renumbered.addAllRemovedDomains(removedDomains);
         NextNumbers newNext = NextNumbers.newBuilder()
                 .setDomain(domains.getNextNumber())
                 .setBoundaryLink(links.getNextNumber())
@@ -171,6 +176,7 @@ public final class InventoryNumbers {
             all.addAllBoundaryLinks(inventory.getBoundaryLinksList())
                     .addAllEndpoints(inventory.getEndpointsList())
                     .addAllSharedSrlgs(inventory.getSharedSrlgsList())
+                    .addAllRemovedDomains(inventory.getRemovedDomainsList())
                     .mergeNextNumbers(inventory.getNextNumbers());
         }
         return all.build();

@@ -189,7 +189,8 @@ public final class RequestHandler {
             errors.addError("destination", spec.getDestination(), "is not a known endpoint");
         }
         for (String domain : spec.getExcludeDomainsList()) {
-            if (topology.findOwner(domain) == BoundaryTopology.NO_DOMAIN) {
+            if (topology.findOwner(domain) == BoundaryTopology.NO_DOMAIN
+                    && !topology.getInventory().getRemovedDomainsList().contains(domain)) {
                 errors.addError("exclude_domains", domain, "is not a known domain");
             }
         }

@@ -20,7 +20,9 @@ record Restoration(PathRecord lostPath, @Nullable Path survivor) {
         PathRecord path = lostPaths.get(index);
         update.survivor = Iterables.getFirst(PinnedPaths.listWholePaths(update.flow), null);
         update.isSinglePath = update.survivor == null;
-        update.pinnedLegIds = Stream.concat(Stream.of(path.getFirstLegId()), path.getRoute().getLegIdsList().stream())
+        update.pinnedLegIds = Stream.concat(
+                        Stream.of(path.getFirstLegId(), path.getRoute().getPrefixId()),
+                        path.getRoute().getLegIdsList().stream())
                 .toList();
         return new Restoration(path, update.survivor);
     }
@@ -33,7 +35,7 @@ record Restoration(PathRecord lostPath, @Nullable Path survivor) {
         return links;
     }
 
-    /** A region, or a domain that has forgotten the legs, offers the best that it has. */
+    /** A child that has forgotten the legs offers the best that it has. */
     boolean acceptsPaths(List<PathRecord> paths) {
         return paths.stream().anyMatch(this::isLostPath)
                 && paths.stream()
