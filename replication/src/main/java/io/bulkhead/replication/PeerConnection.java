@@ -48,7 +48,9 @@ final class PeerConnection {
         void onProgress() throws IOException;
     }
 
-    private static final int PROTOCOL_VERSION = 2;
+    /** Raised with the format of the directory, so that an older replica gets no records that it would misread. */
+    private static final int PROTOCOL_VERSION = 3;
+
     private static final int MAX_BODY_BYTES = 2 * RatisSettings.MAX_REQUEST_BYTES;
     private static final int TLS_RECORD_BYTES = 16_384;
     private static final FrameType[] FRAME_TYPES = FrameType.values();

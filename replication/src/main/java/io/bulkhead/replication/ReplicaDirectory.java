@@ -26,7 +26,12 @@ final class ReplicaDirectory implements Closeable {
     static final String RESTORED_MARKER = "restored";
 
     private static final String DAMAGED_MARKER = "damaged";
-    private static final int FORMAT_VERSION = 1;
+
+    /** Raise it whenever an older release would misread the files, or the controller's records in them. */
+    private static final int FORMAT_VERSION = 2;
+
+    /** Of releases 0.2.0 and 0.3.0. */
+    private static final int OLDEST_FORMAT_VERSION = 1;
 
     /** More than Ratis writes while it starts, so that a full disk is never mistaken for a corrupt one. */
     private static final int WRITE_PROBE_BYTES = 64 << 10;
@@ -199,21 +204,24 @@ final class ReplicaDirectory implements Closeable {
                         Stream.of(config.replicaId()), config.peers().stream().map(Member::id))
                 .sorted()
                 .collect(Collectors.joining(","));
-        String expected = "format=" + FORMAT_VERSION + " group=" + config.groupId() + " replicas=" + memberIds;
+        String members = " group=" + config.groupId() + " replicas=" + memberIds;
+        String expected = "format=" + FORMAT_VERSION + members;
         Path file = root.resolve(IDENTITY_FILE);
         String actual = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
         if (actual.equals(addChecksum(expected))) {
             return;
         }
         String description = actual.lines().findFirst().orElse("");
-        if (actual.equals(addChecksum(description))) {
+        if (actual.equals(addChecksum(description))
+                && !description.equals("format=" + OLDEST_FORMAT_VERSION + members)) {
             throw new IOException("directory " + root + " holds \"" + description + "\", not \"" + expected + "\"");
         }
         sync(Files.writeString(getTemporaryFile(), addChecksum(expected)));
         Files.move(getTemporaryFile(), file, StandardCopyOption.ATOMIC_MOVE);
+        sync(root);
     }
 
-    private static String addChecksum(String line) {
+    static String addChecksum(String line) {
         CRC32C checksum = new CRC32C();
         checksum.update(line.getBytes(UTF_8));
         return line + "\n" + Long.toHexString(checksum.getValue()) + "\n";

@@ -126,6 +126,22 @@ class ReplicaTest extends GroupFixture {
         assertThatThrownBy(other::start).hasMessageContainingAll("group=group", "group=other");
     }
 
+    /** Releases 0.2.0 and 0.3.0 refuse every identity but that of format 1. */
+    @Test
+    void marksTheDirectoryOfAnEarlierReleaseWithItsVersion() throws Exception {
+        group.startAll();
+        group.commitValues(10);
+        group.stopAll();
+        Path identity = group.get(0).getDirectory().resolve(ReplicaDirectory.IDENTITY_FILE);
+        String description = Files.readAllLines(identity).get(0);
+        Files.writeString(identity, ReplicaDirectory.addChecksum(description.replaceFirst("\\d+", "1")));
+
+        group.startAll();
+
+        group.assertHoldsAllValues(group.get(0));
+        assertThat(identity).content().startsWith("format=2 ");
+    }
+
     @Test
     void refusesASnapshotOfAnotherFormatVersion() throws Exception {
         group.startAll();

@@ -14,6 +14,7 @@ import io.bulkhead.simulator.OperationsClient.Target;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.cluster.ParentMode;
+import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Walk;
 import io.bulkhead.simulator.network.Wire;
@@ -27,6 +28,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A pinned flow returns to its own paths when they are repaired, and never takes any other. */
@@ -92,6 +94,43 @@ class PinnedFlowTest {
         for (int count = 0; count < 4; count++) {
             assertRestored(simulation, flows, false);
         }
+    }
+
+    /** Release 0.2.0 stored no pinned legs, and empty disks have none either. */
+    @ParameterizedTest
+    @CsvSource({"a, a, a", "a, e, a", "a, e, b", "a, e, west"})
+    void flowReturnsAfterAChildHasLostItsRecordsOfPinnedLegs(String source, String destination, String groupId) {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<String> shortLinks = new ArrayList<>();
+        List<String> longLinks = new ArrayList<>();
+        List<Switch> switches = Stream.of("a", "b", "e")
+                .flatMap(id -> builder.addDomain(id, 2).stream())
+                .toList();
+        for (int index = 1; index < switches.size(); index++) {
+            Switch previous = switches.get(index - 1);
+            shortLinks.add(builder.addLink(previous, switches.get(index), 100, TestNetworks.WIDE_KBPS, List.of()));
+            longLinks.add(builder.addLink(previous, switches.get(index), 900, TestNetworks.WIDE_KBPS, List.of()));
+        }
+        ContainmentFixture fixture = new ContainmentFixture(
+                builder.build(), groupId.equals("west") ? Map.of("a", "west", "b", "west", "e", "east") : Map.of());
+        Fabric fabric = fixture.simulation.fabric();
+        FlowSpec flow = ContainmentFixture.createFlow(1, source, destination).toBuilder()
+                .setPinned(true)
+                .build();
+        shortLinks.forEach(link -> fabric.setLinkCut(link, true, 0));
+        fixture.runForMs(1_000);
+        fixture.installFlow(flow);
+        List<Wire> expected = TestNetworks.getActiveWires(fixture.simulation, flow);
+        shortLinks.forEach(link -> fabric.setLinkCut(link, false, 0));
+        fixture.simulation.cluster().getGroup(groupId).loseDisks(false, 100 * MILLISECOND_NS);
+        fixture.runForMs(10_000);
+
+        longLinks.forEach(link -> fabric.setLinkCut(link, true, 0));
+        fixture.runForMs(5_000);
+        longLinks.forEach(link -> fabric.setLinkCut(link, false, 0));
+        fixture.runForMs(10_000);
+
+        assertThat(TestNetworks.getActiveWires(fixture.simulation, flow)).isEqualTo(expected);
     }
 
     @Test

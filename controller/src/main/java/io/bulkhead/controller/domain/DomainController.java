@@ -47,7 +47,10 @@ public final class DomainController implements Controller {
         fences = new SwitchFences(context);
         hops = new HopTable(context);
         PathResources resources = new PathResources(context);
-        flows = new IngressTable(context, resources, routingQueue::reviewFlow);
+        flows = new IngressTable(context, resources, flow -> {
+            routingQueue.reviewFlow(flow);
+            context.holds.pinnedLegs.addPaths(flow);
+        });
         updater = new IngressUpdater(context, flows, resources);
         localRouter = new LocalRouter(context, flows, updater, routingQueue);
         PlanActivator activator = new PlanActivator(context, hops, flows, resources, updater);

@@ -29,6 +29,9 @@ final class LegInspector {
         InspectionReply.Builder reply = InspectionReply.newBuilder().setRequestId(inspection.getRequestId());
         for (LegQuery query : inspection.getLegsList()) {
             Leg leg = context.legs.findLeg(query.getFirstLegId() == 0 ? query.getLegId() : query.getFirstLegId());
+            if (leg != null && query.getIsPinned()) {
+                context.holds.pinnedLegs.addLeg(leg);
+            }
             reply.addLegs(leg == null ? LegProperties.getDefaultInstance() : describeLeg(leg));
         }
         return reply.build();

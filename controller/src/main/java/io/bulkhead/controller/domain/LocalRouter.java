@@ -18,7 +18,6 @@ final class LocalRouter {
 
     private final Interior interior;
     private final SwitchAdmission admission;
-    private final PinnedLegs pinnedLegs;
     private final IngressTable flows;
     private final IngressUpdater updater;
     private final RoutingQueue queue;
@@ -30,7 +29,6 @@ final class LocalRouter {
     LocalRouter(DomainContext context, IngressTable flows, IngressUpdater updater, RoutingQueue queue) {
         this.interior = context.interior;
         this.admission = context.admission;
-        this.pinnedLegs = context.holds.pinnedLegs;
         this.flows = flows;
         this.updater = updater;
         this.queue = queue;
@@ -70,9 +68,6 @@ final class LocalRouter {
         Refusal refusal = placement.refusal();
         // A disconnected flow takes a single path too; its next search finds the refusal that goes with it.
         if (refusal == null || (flow.isDisconnected() && !placement.legs().isEmpty())) {
-            if (flow.getSpec().getPinned()) {
-                placement.legs().forEach(pinnedLegs::addLeg);
-            }
             updater.stageLocalPaths(flow, placement.legs());
             return;
         }

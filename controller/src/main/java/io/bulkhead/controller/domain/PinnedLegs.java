@@ -31,6 +31,13 @@ final class PinnedLegs {
         }
     }
 
+    /** Also covers the paths that were restored from an earlier release, or adopted from a switch. */
+    void addPaths(IngressFlow flow) {
+        if (flow.getSpec().getPinned()) {
+            flow.paths.forEach(path -> addLeg(path.getLeg()));
+        }
+    }
+
     void addLeg(Leg leg) {
         if (linksByLegId.putAndMoveToLast(leg.getId(), leg.getLinks()) == null) {
             addWrite(

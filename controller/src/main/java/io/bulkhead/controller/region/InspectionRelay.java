@@ -3,24 +3,33 @@ package io.bulkhead.controller.region;
 import io.bulkhead.controller.parent.inspection.PathInspector;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Inspection;
+import io.bulkhead.protocol.LegQuery;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /** A region's side of its parent's {@link PathInspector}. */
 final class InspectionRelay {
     private final PathInspector inspector;
     private final RegionLegs legs;
+    private final PinnedRegionLegs pinnedLegs;
     private final UpwardReport report;
     private long reportedPassCount;
 
-    InspectionRelay(PathInspector inspector, RegionLegs legs, UpwardReport report) {
+    InspectionRelay(PathInspector inspector, RegionLegs legs, PinnedRegionLegs pinnedLegs, UpwardReport report) {
         this.inspector = inspector;
         this.legs = legs;
+        this.pinnedLegs = pinnedLegs;
         this.report = report;
     }
 
     /** {@code isSessionOpen} is as for {@link OperationRelay#applyCommands}. */
     void applyCommands(Commands commands, BooleanSupplier isSessionOpen) {
         for (Inspection inspection : commands.getInspectionsList()) {
+            inspection.getLegsList().stream()
+                    .filter(LegQuery::getIsPinned)
+                    .map(query -> legs.findLeg(query.getLegId()))
+                    .filter(Objects::nonNull)
+                    .forEach(pinnedLegs::addLeg);
             inspector.inspectInheritedLegs(
                     inspection.getLegsList().stream().map(legs::resolveQuery).toList(), results -> {
                         if (isSessionOpen.getAsBoolean()) {

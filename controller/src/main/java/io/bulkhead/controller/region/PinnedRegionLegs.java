@@ -13,8 +13,6 @@ import java.util.TreeMap;
 
 /** The region's legs that pinned flows of its parent were given. They outlast a failure, so that such a flow can return to them. */
 final class PinnedRegionLegs {
-    private static final int PINNED_LEG_TABLE = 15;
-
     /** A region does not learn of a transit flow's end, so the legs that were asked for least recently are dropped. */
     private static final int MAX_LEG_COUNT = 1 << 15;
 
@@ -26,16 +24,16 @@ final class PinnedRegionLegs {
 
     PinnedRegionLegs(RegionContext context, StoreContents store) {
         this.context = context;
-        new TreeMap<>(store.getTable(PINNED_LEG_TABLE))
+        new TreeMap<>(store.getTable(LogBatch.PINNED_LEG_TABLE))
                 .forEach((id, value) -> routesByLegId.put((long) id, LogBatch.parseValue(RouteRecord.parser(), value)));
     }
 
     void addLeg(RegionLeg leg) {
         if (routesByLegId.putAndMoveToLast(leg.id(), leg.route()) == null) {
-            context.batch().put(PINNED_LEG_TABLE, leg.id(), leg.route());
+            context.batch().put(LogBatch.PINNED_LEG_TABLE, leg.id(), leg.route());
         }
         if (routesByLegId.size() > MAX_LEG_COUNT) {
-            context.batch().delete(PINNED_LEG_TABLE, routesByLegId.firstLongKey());
+            context.batch().delete(LogBatch.PINNED_LEG_TABLE, routesByLegId.firstLongKey());
             routesByLegId.removeFirst();
         }
     }

@@ -98,7 +98,7 @@ public final class Region implements Uplink.Child {
         advertiser = new RegionAdvertiser(context, overviews, report);
         findingRelay = new FindingRelay(context, findings, report);
         operationRelay = new OperationRelay(operations, quarantines, decisions, context.batch(), legs, report);
-        inspectionRelay = new InspectionRelay(inspector, legs, report);
+        inspectionRelay = new InspectionRelay(inspector, legs, pinnedLegs, report);
         acknowledgements = new Acknowledgements(context, report);
         reportLimit = new TokenBucket(REPORT_BURST_COUNT, REPORT_INTERVAL_NS);
         uplink = new Uplink(context.environment(), this);

@@ -28,7 +28,7 @@ final class RegionLegs {
                 .setFirstLegId(query.getFirstLegId())
                 .setRoute(leg == null ? RouteRecord.getDefaultInstance() : leg.route())
                 .build();
-        return new PathPart(record, query.getSourceEndpoint());
+        return new PathPart(record, query.getSourceEndpoint(), query.getIsPinned());
     }
 
     void acquireLegs(List<RegionLeg> legs) {

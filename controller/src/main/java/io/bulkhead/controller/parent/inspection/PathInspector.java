@@ -181,7 +181,12 @@ public final class PathInspector {
         }
         current.openRoundCount++;
         rounds.inspectParts(
-                Lists.transform(paths, path -> new PathPart(path.getRecord(), path.direction.source.getNumber())),
+                Lists.transform(
+                        paths,
+                        path -> new PathPart(
+                                path.getRecord(),
+                                path.direction.source.getNumber(),
+                                path.flow.getSpec().getPinned())),
                 results -> applyResults(current, paths, results));
     }
 

@@ -99,7 +99,7 @@ public final class PathExpander {
         Child source = children.getSource(flow);
         if (!source.isRegion || !Path.isChildVersion(flow, version)) {
             expandPath(
-                    new PathPart(path.getPath(), flow.source.getNumber()),
+                    new PathPart(path.getPath(), flow.source.getNumber(), false),
                     expanded -> onResult.accept(
                             path.toBuilder().setDomainPath(expanded).build()));
             return;

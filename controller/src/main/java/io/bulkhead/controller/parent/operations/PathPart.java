@@ -13,7 +13,7 @@ import java.util.List;
  *
  * @param sourceEndpoint counts only if {@code record} has a first leg
  */
-public record PathPart(PathRecord record, int sourceEndpoint) {
+public record PathPart(PathRecord record, int sourceEndpoint, boolean isPinned) {
     public static final int NO_LINK = -1;
 
     /**
@@ -32,14 +32,17 @@ public record PathPart(PathRecord record, int sourceEndpoint) {
                     .setLegId(route.getPrefixId())
                     .setFirstLegId(record.getFirstLegId())
                     .setSourceEndpoint(sourceEndpoint)
+                    .setIsPinned(isPinned)
                     .build();
             visits.add(new Visit(NO_LINK, source.getDomain(), firstLeg));
         }
         for (int index = 0; index < route.getLinksCount(); index++) {
             int domain = topology.getToDomain(route.getLinks(index));
             if (domain != topology.getOutsideDomain()) {
-                LegQuery leg =
-                        LegQuery.newBuilder().setLegId(route.getLegIds(index)).build();
+                LegQuery leg = LegQuery.newBuilder()
+                        .setLegId(route.getLegIds(index))
+                        .setIsPinned(isPinned)
+                        .build();
                 visits.add(new Visit(route.getLinks(index), domain, leg));
             }
         }

@@ -28,6 +28,10 @@ public final class LogBatch {
     public static final int PARENT_TERM_TABLE = 13;
 
     public static final int CHILD_TABLE = 14;
+
+    /** A region's RouteRecords, by leg ID. */
+    public static final int PINNED_LEG_TABLE = 15;
+
     public static final int PLAN_ENTRY_TABLE = 30;
     public static final int ACTIVATION_TABLE = 31;
 
