@@ -2,7 +2,7 @@
 
 **Found by** a model-made tester, on real processes. The manual listed one case as a limit.
 
-**Symptom.** Moving an endpoint to another domain quarantined the first one. A carrier could not remove a link before the utility, and was
+**Symptom.** Moving an endpoint to another domain quarantined the first one, and so did moving a border switch. A carrier could not remove a link before the utility, and was
 quarantined if it did so afterwards, or if it had a new port first.
 
 **Cause.** Groups change their inventories at different times, and the parent takes a port, an endpoint or an SRLG that it does not know for a lie.
