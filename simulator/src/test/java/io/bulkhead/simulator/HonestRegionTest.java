@@ -3,13 +3,17 @@ package io.bulkhead.simulator;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +52,34 @@ class HonestRegionTest {
                     .as("a new flow after %d s", 2 * count)
                     .isTrue();
         }
+    }
+
+    /** The deadline of the transit region and the timer of the pending flow end in the same step, or close to it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7})
+    void stallingRegionGetsOnlyAFlowThatNeedsItRefused(int delayMs) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                Map.of("s", "west", "d", "west", "x", "east", "e", "north"),
+                "5000 s d",
+                "100 s x d",
+                "100 x e");
+        fixture.cluster.setLie("east", Optional.of(Lie.of(Behavior.STALL)));
+        fixture.runForMs(100 + delayMs);
+        FlowSpec flexible = fixture.putFlow(fixture.createFlow("s", "d"), 0);
+        FlowSpec dependent = fixture.putFlow(fixture.createFlow("s", "e"), 50);
+
+        for (int timeMs = 0; timeMs < 1_500; timeMs++) {
+            fixture.runForMs(1);
+            assertThat(fixture.getRecord(flexible).getState())
+                    .as(
+                            "after %d ms, with %s",
+                            timeMs, fixture.getRecord(flexible).getRefusal())
+                    .isNotEqualTo(FlowState.REFUSED);
+        }
+
+        assertThat(fixture.getRecord(dependent).getState()).isEqualTo(FlowState.REFUSED);
+        assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(flexible))).isLessThan(1_000);
     }
 
     @Test

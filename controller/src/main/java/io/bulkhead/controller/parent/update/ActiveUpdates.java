@@ -116,6 +116,7 @@ final class ActiveUpdates {
     private void endUpdate(Update update, Update.Phase phase) {
         update.enterPhase(phase);
         FlowTask.of(update.flow).update = null;
+        FlowTask.of(update.flow).updateEndNs = context.parent.getTimeNs();
         if (update.isRetry) {
             countedRetries.remove(update);
         }

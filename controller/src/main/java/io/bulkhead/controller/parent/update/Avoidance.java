@@ -117,6 +117,10 @@ final class Avoidance {
         }
     }
 
+    boolean isLastResort(int domain) {
+        return lastResorts.get(domain);
+    }
+
     boolean hasCulprit() {
         return culpritCount > 0;
     }

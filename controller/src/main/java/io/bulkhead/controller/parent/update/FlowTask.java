@@ -16,6 +16,8 @@ final class FlowTask implements Flow.Attachment {
     @Nullable
     Update update;
 
+    long updateEndNs = Long.MIN_VALUE;
+
     /** Set from a failed update until its retry, or until the generation changes. */
     @Nullable
     Retry retry;

@@ -29,6 +29,9 @@ final class PendingFlows {
     /** Requests with an endpoint in a proven liar. Its answer proves nothing, so it gets less time for it. */
     private final DelayQueue<Flow> liarRequests;
 
+    /** At a check, a flow's attempt to avoid a late transit region may only just have begun. */
+    private final DelayQueue<Flow> secondChecks;
+
     PendingFlows(ParentContext parent, Refusals refusals) {
         children = parent.children();
         network = parent.network();
@@ -36,6 +39,7 @@ final class PendingFlows {
         checkIntervalNs = parent.getSettings().deadlineNs();
         watchedFlows = new DelayQueue<>(checkIntervalNs);
         liarRequests = new DelayQueue<>(checkIntervalNs / 4);
+        secondChecks = new DelayQueue<>(checkIntervalNs / 4);
         this.refusals = refusals;
     }
 
@@ -56,11 +60,13 @@ final class PendingFlows {
     void checkFlows(long congestionNs, long nowNs) {
         damagedFlows.drainDue(nowNs, flow -> checkFlow(flow, nowNs));
         liarRequests.drainDue(nowNs, flow -> checkFlow(flow, nowNs));
+        secondChecks.drainDue(nowNs - congestionNs, flow -> checkFlow(flow, nowNs));
         watchedFlows.drainDue(nowNs - congestionNs, flow -> {
             FlowTask.of(flow).isWatched = false;
             if (isPending(flow)) {
                 markUnresponsiveRegion(flow, congestionNs, nowNs);
                 checkFlow(flow, nowNs);
+                secondChecks.add(flow, nowNs);
                 watchFlow(flow, nowNs);
             }
         });
@@ -69,10 +75,13 @@ final class PendingFlows {
     /** A delegated flow or a delete has no update, and thus no other deadline. An overloaded region still reports some flows. */
     private void markUnresponsiveRegion(Flow flow, long congestionNs, long nowNs) {
         Child source = children.getSource(flow);
+        FlowTask task = FlowTask.of(flow);
+        // A region that has handed the flow up has nothing to report until this group's update ends.
         if (source.isRegion
+                && task.update == null
                 && (flow.isDelegated() || flow.isDeleteRequested())
                 && !source.hasUnreachableDomain()
-                && nowNs - source.getLastFlowStatusNs() > checkIntervalNs + congestionNs) {
+                && nowNs - Math.max(source.getLastFlowStatusNs(), task.updateEndNs) > checkIntervalNs + congestionNs) {
             trust.markSlow(source.number, nowNs);
         }
     }
@@ -93,15 +102,17 @@ final class PendingFlows {
         return flow.getState() == FlowState.PENDING && flow.isVisible();
     }
 
-    /** A transit region is barred for a flow only after several timeouts, and may be the only way. */
+    /** A transit region is barred for a flow only after several timeouts. It is the cause once an attempt to avoid it has failed. */
     private boolean isDelaying(Child region, Flow flow, long nowNs) {
         if (flow.hasEndpointIn(region.number)) {
             return isSlowOrDistrusted(region, nowNs) || omitsDomains(region);
         }
-        Update update = FlowTask.of(flow).update;
-        boolean isCrossed = (update != null && update.hasDomain(region.number))
-                || FailureHistory.getPenalty(flow, region.number) > 0;
-        return isCrossed && isSlowOrDistrusted(region, nowNs);
+        FlowTask task = FlowTask.of(flow);
+        Update update = task.update;
+        boolean isNeeded = update == null
+                ? task.failedUpdateCount > 1 && FailureHistory.getPenalty(flow, region.number) > 0
+                : update.hasDomain(region.number) && update.avoidance.isLastResort(region.number);
+        return isNeeded && isSlowOrDistrusted(region, nowNs);
     }
 
     private boolean isSlowOrDistrusted(Child child, long nowNs) {
