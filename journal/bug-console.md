@@ -10,10 +10,15 @@ banner afterwards, and the next poll filled in the details that they waited for.
 | Delete and Release ignored another operator's change. | They had no condition. | Delete sends the revision shown. Release reads the domain again, and compares it. |
 | Without the parent, the map stayed green, and the table kept the rows of another filter or said that none matches. | Only state labels turned grey. | The map and the counts do too, and the table says that the flows are unknown. |
 | An undrain without a drain, and a failed acknowledgement, looked like successes. | The API accepts the first. The next poll cleared the error of the second. | The form checks first. The acknowledgement has its own message. |
+| A drained link showed as "up" in another browser, and a cut or SRLG-drained one as "in service". | The topology had no drains, and the drain panel took the absence of a drain for health. | The topology has `drained`, which the map and both panels show. |
 | "Done" had a wrong count. | It counted events, not flows. | The header shows the time of the last change. |
 | Two consoles after a double click; "revision '0'" for an existing ID; 4 µs as 0.00 ms; no explanation for a revoked or quoted token. | | Each is handled where it arises. |
 
 A form that is submitted again after a lost response now repeats its `Idempotency-Key`, since its condition would otherwise fail.
+
+The first version of this fix compared the times of evidence too. A region's report corrects those by milliseconds, so a
+second model-made tester got a false conflict for every release of a domain in a region. Selecting such a domain also filtered
+the table by it, which the API rejects. The comparison now omits the times, and the table drops a filter that is rejected.
 
 **Remaining limit.** The API has no conditional release, so evidence that arrives in the round trip between the console's read
 and its request is still cleared unseen.

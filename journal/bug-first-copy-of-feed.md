@@ -15,3 +15,6 @@ to there, so only the purge of a later tombstone resets it. Event streams from 0
 **Cost.** One compaction on the controller's thread for each gateway that starts a copy.
 
 **Tests.** `ChangeFeedTest.firstCopyHasNoRecordOfPurgedFlow` and `firstCopyIsResetOnlyByPurgeOfLaterDelete`.
+
+A read with `?wait=` whose time ran out during a new copy could answer 404 for a stored flow. It now waits for the copy
+(`FailoverTest.waitingReadFindsFlowAfterMirrorIsCopiedAgain`).

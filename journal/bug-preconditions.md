@@ -15,3 +15,13 @@ stored reply. The gateway's own resends, the Java client and the console all hav
 **Cost.** A conditional change that is repeated without its key gets 412.
 
 **Tests.** `SubmitTest.checksPreconditionOfChangeThatWouldHaveNoEffect` and `acceptsRetryOfConditionalPutOnlyUnderItsKey`.
+
+## `If-Match: *`
+
+**Symptom.** Two clients that replaced one flow with `If-Match: *` got 412 for a third of their puts.
+
+**Cause and fix.** The gateway replaced `*` with the revision that it had just read. The parent now evaluates the condition itself.
+
+**Cost.** None; it saves a round trip.
+
+**Tests.** `SubmitTest.appliesChangeForAnyRevisionOnlyToExistingFlow` and `FlowApiTest.leavesIfMatchAnyToParent`.

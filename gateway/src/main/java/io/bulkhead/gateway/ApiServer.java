@@ -116,7 +116,7 @@ final class ApiServer extends VerticleBase {
         api.bindOperation("getOpenApiDocument", request -> request.sendJson(200, document));
         events.bindOperations(api);
         new FlowQueries(vertx, parent).bindOperations(api);
-        new FlowChanges(parent, sender).bindOperations(api);
+        new FlowChanges(sender).bindOperations(api);
         new NetworkResource(parent, sender).bindOperations(api);
         DomainLinks domains = new DomainLinks(context, transport, config.domains());
         new DrainResource(parent, sender, domains, clock).bindOperations(api);

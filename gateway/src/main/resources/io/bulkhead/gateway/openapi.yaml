@@ -786,6 +786,7 @@ components:
         kind: {type: string}
         region: {type: string, description: Set on a domain in a region. The region itself has the kind `region`.}
         state: {type: string, enum: [healthy, suspect, quarantined, unreachable]}
+        drained: {type: boolean, nullable: true, description: Null for a domain in a region; see `/v1/drains`.}
         evidence: {type: array, items: {$ref: "#/components/schemas/Evidence"}}
 
     Evidence:
@@ -804,6 +805,7 @@ components:
         a: {$ref: "#/components/schemas/LinkEnd"}
         b: {$ref: "#/components/schemas/LinkEnd"}
         state: {type: string, enum: [unconfirmed, up, down]}
+        drained: {type: boolean, description: The link or one of its SRLGs has a drain.}
         latency_us: {type: integer}
         capacity_kbps: {type: integer, format: int64, description: In each direction.}
         srlgs: {type: array, items: {type: string}}

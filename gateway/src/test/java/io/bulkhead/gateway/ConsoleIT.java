@@ -11,6 +11,8 @@ import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.LinkStatus;
+import io.bulkhead.protocol.TrustState;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -352,6 +354,60 @@ class ConsoleIT extends GatewayTestBase {
         awaitText("#flows", "The flows are unknown");
         cluster.parent.setPaused(false);
         awaitText("#flows", id);
+    }
+
+    @Test
+    void showsThatLinkIsDrainedOrDown() throws Exception {
+        cluster.parent.updateOverview(overview -> overview.getLinksBuilder(0).setDrained(true));
+        signIn(ADMIN_TOKEN);
+        selectMapElement("link:west-core");
+        awaitText("#details", "State\ndrained, up");
+        assertThat(getMapLabels("edge[?drained]")).isEqualTo("west-core");
+
+        clickButton("Drain");
+        findElement("dialog [name=id]").sendKeys("west-core\n");
+        awaitText("#details", "blocked");
+        cluster.send("DELETE", "/v1/drains/link/west-core", "");
+        awaitText("#details", "drained with an SRLG");
+        cluster.parent.updateOverview(
+                overview -> overview.getLinksBuilder(0).setDrained(false).setState(LinkStatus.State.DOWN));
+        awaitText("#details", "State\ndown");
+    }
+
+    @Test
+    void listsAllFlowsBesideDomainOfRegion() throws Exception {
+        String id = cluster.putFlows(1).get(0);
+        cluster.parent.updateOverview(
+                overview -> overview.addMembersBuilder().setId("inner").setRegion("core"));
+        signIn(ADMIN_TOKEN);
+        awaitText("#flows", id);
+        await().atMost(TIMEOUT).until(() -> !getMapLabels("node").isEmpty());
+
+        // Only the Quarantine form selects such a domain, and the fake parent has no regions to deliver to.
+        browser.executeScript("document.getElementById('map')._cyreg.cy.nodes()[0].data('label', 'inner').emit('tap')");
+
+        awaitText("#details", "healthy");
+        await().atMost(TIMEOUT)
+                .until(() -> !findElement("#flow-scope").isDisplayed()
+                        && !findElement("#connection-error").isDisplayed());
+        awaitText("#flows", id);
+    }
+
+    @Test
+    void releasesDomainWhoseRegionReportsAnotherTimeForEvidence() {
+        cluster.parent.updateOverview(overview -> overview.getDomainsBuilder(1)
+                .setState(TrustState.QUARANTINED)
+                .addEvidenceBuilder()
+                .setKind("operator"));
+        signIn(ADMIN_TOKEN);
+        selectMapElement("domain:core");
+        clickButton("Release");
+        cluster.parent.updateOverview(
+                overview -> overview.getDomainsBuilder(1).getEvidenceBuilder(0).setObservedAtMs(3));
+
+        findElement("dialog .primary").click();
+
+        awaitText("#details", "healthy");
     }
 
     @Test

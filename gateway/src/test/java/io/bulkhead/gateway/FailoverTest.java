@@ -57,6 +57,23 @@ class FailoverTest extends GatewayTestBase {
     }
 
     @Test
+    void waitingReadFindsFlowAfterMirrorIsCopiedAgain() throws Exception {
+        cluster.replicas.startGeneration(5);
+        cluster.createClient().putFlow(createSpec("f1"));
+        int readCount = cluster.parent.getSequenceRequestCount();
+        FutureTask<Response> read = new FutureTask<>(() -> cluster.send("GET", "/v1/flows/f1?wait=1s", ""));
+        new Thread(read).start();
+        await().atMost(TIMEOUT).until(() -> cluster.parent.getSequenceRequestCount() > readCount);
+
+        cluster.parent.setFeeding(false);
+        cluster.replicas.startGeneration(1);
+        await().atMost(TIMEOUT).until(() -> read.isDone() || cluster.parent.getSequenceRequestCount() > readCount + 1);
+        cluster.parent.setFeeding(true);
+
+        assertThat(read.get().getStatus()).isEqualTo(200);
+    }
+
+    @Test
     void answersUnavailableWhenLeaderIsSilent() throws Exception {
         int gatewayIndex = cluster.startGateway(Clock.systemUTC(), Duration.ofSeconds(1));
         cluster.parent.stopReplies();

@@ -238,6 +238,8 @@ final class FakeParent implements Environment, LeaderLog {
             return createRejection(Outcome.Code.OVERLOADED, "", "");
         } else if (!change.hasPut() && !stored.hasSpec()) {
             return createRejection(Outcome.Code.NOT_FOUND, "id", id);
+        } else if (change.getMustExist() && !stored.hasSpec()) {
+            return createRejection(Outcome.Code.REVISION_MISMATCH, "revision", "*");
         } else if (change.hasExpectedRevision() && change.getExpectedRevision() != stored.getRevision()) {
             return createRejection(Outcome.Code.REVISION_MISMATCH, "revision", "" + change.getExpectedRevision());
         } else if (spec.getSource().equals("unknown")) {

@@ -82,6 +82,20 @@ class FlowApiTest extends GatewayTestBase {
     }
 
     @Test
+    void leavesIfMatchAnyToParent() throws Exception {
+        cluster.send("PUT", "/v1/flows/f1", SPEC_JSON);
+        int readCount = cluster.parent.getSequenceRequestCount();
+
+        assertThat(cluster.send("PUT", "/v1/flows/f1", SPEC_JSON, "If-Match", "*")
+                        .getStatus())
+                .isEqualTo(202);
+
+        assertThat(cluster.parent.getSequenceRequestCount())
+                .as("reads of a revision, which another client could change before the put")
+                .isEqualTo(readCount);
+    }
+
+    @Test
     void honorsPreconditions() throws Exception {
         assertThat(cluster.send("PUT", "/v1/flows/f1", SPEC_JSON, "If-Match", "*")
                         .getStatus())

@@ -12,6 +12,7 @@ import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.OperationReply;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.simulator.cluster.Cluster;
@@ -71,6 +72,19 @@ class SubmitTest {
     }
 
     @Test
+    void appliesChangeForAnyRevisionOnlyToExistingFlow() {
+        FlowChange.Builder put =
+                FlowChange.newBuilder().setPut(createSpec("f1", 1)).setMustExist(true);
+        FlowChange.Builder delete = FlowChange.newBuilder().setDelete("f1").setMustExist(true);
+        assertThat(submitChange(put).getCode()).isEqualTo(REVISION_MISMATCH);
+        submitChange(FlowChange.newBuilder().setPut(createSpec("f1", 2)));
+
+        assertThat(Stream.of(put, delete, delete, put)
+                        .map(change -> submitChange(change).getCode()))
+                .containsExactly(ACCEPTED, ACCEPTED, REVISION_MISMATCH, REVISION_MISMATCH);
+    }
+
+    @Test
     void acceptsRetryOfConditionalPutOnlyUnderItsKey() {
         GatewayMessage.Builder request = GatewayMessage.newBuilder();
         request.getSubmitBuilder()
@@ -86,6 +100,19 @@ class SubmitTest {
                 .containsExactly(ACCEPTED);
         request.getCallerBuilder().setIdempotencyKey(2);
         assertThat(sendRequest(request)).extracting(Outcome::getCode).containsExactly(REVISION_MISMATCH);
+    }
+
+    @Test
+    void storesProgressOfReoptimizationInItsReply() {
+        submitChange(FlowChange.newBuilder().setPut(createSpec("f1", 1)));
+        GatewayMessage.Builder request = GatewayMessage.newBuilder();
+        request.getCommandBuilder().getReoptimizeBuilder().addFlowIds("f1");
+        request.getCallerBuilder().setName("alice").setIdempotencyKey(1);
+
+        OperationReply first = fetchReply(request).getOperationReply();
+
+        assertThat(first.getReoptimization().getRemainingCount()).isOne();
+        assertThat(fetchReply(request).getOperationReply()).isEqualTo(first);
     }
 
     private static List<String> describeOutcomes(List<Outcome> outcomes) {
@@ -129,10 +156,14 @@ class SubmitTest {
     }
 
     private List<Outcome> sendRequest(GatewayMessage.Builder request) {
+        return fetchReply(request).getSubmitReply().getOutcomesList();
+    }
+
+    private LeaderMessage fetchReply(GatewayMessage.Builder request) {
         List<LeaderMessage> replies = new ArrayList<>();
         cluster.getOperator().sendRequest(request, replies::add);
         scheduler.runFor(SECOND_NS);
-        return replies.get(0).getSubmitReply().getOutcomesList();
+        return replies.get(0);
     }
 
     /** Without the checker, which accepts only the flows of {@code Operator.putFlow}. */

@@ -31,6 +31,7 @@ import java.time.Clock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -195,11 +196,13 @@ public final class DrainResource {
     private Future<?> getDrain(ApiRequest request) {
         Target target = Target.parse(request, parent.getInventory());
         String domain = target.domain();
-        Future<StatusView> status = domain == null ? fetchParentStatus(target) : fetchInteriorStatus(target, domain);
-        return status.compose(view -> request.sendLargeJson(() -> view));
+        Future<Supplier<Object>> status =
+                domain == null ? fetchParentStatus(target) : fetchInteriorStatus(target, domain);
+        // A status can list every flow, so it is built on the worker that encodes it.
+        return status.compose(request::sendLargeJson);
     }
 
-    private Future<StatusView> fetchParentStatus(Target target) {
+    private Future<Supplier<Object>> fetchParentStatus(Target target) {
         Scope.Builder scope = Scope.newBuilder().setElement(target.element());
         if (target.region() != null) {
             // Tells the parent which region to ask about a link that it does not know.
@@ -214,18 +217,18 @@ public final class DrainResource {
                         throw ProblemException.forField(503, "domain", target.region(), "did not answer");
                     }
                     requireDrained(target, progress.hasDrain());
-                    return createStatus(new DrainView(progress.getDrain(), null), progress, false);
+                    return () -> createStatus(new DrainView(progress.getDrain(), null), progress, false);
                 });
     }
 
-    private Future<StatusView> fetchInteriorStatus(Target target, String domain) {
+    private Future<Supplier<Object>> fetchInteriorStatus(Target target, String domain) {
         return fetchFootprint(target, domain).compose(reply -> {
             requireDrained(target, reply.getDrainsCount() > 0);
             Footprint.Builder footprint = Footprint.newBuilder()
                     .setDomain(domain)
                     .addAllLegIds(reply.getFootprint().getLegIdsList());
             return fetchProgress(Scope.newBuilder().addFootprints(footprint))
-                    .map(progress -> createStatus(
+                    .map(progress -> () -> createStatus(
                             new DrainView(reply.getDrains(0), domain), progress, isUnsettled(reply, progress)));
         });
     }

@@ -9,13 +9,11 @@ import io.bulkhead.gateway.http.ChangeSender;
 import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.http.ProblemException.Problem;
 import io.bulkhead.gateway.http.RequestObject;
-import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecJson;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.protocol.FlowChange;
-import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
 import io.vertx.core.Future;
@@ -56,12 +54,10 @@ public final class FlowChanges {
 
     private record Batch(List<BatchItem> items, Submit submit) {}
 
-    private final ParentLink parent;
     private final ChangeSender sender;
     private int batchBytesInProgress;
 
-    public FlowChanges(ParentLink parent, ChangeSender sender) {
-        this.parent = parent;
+    public FlowChanges(ChangeSender sender) {
         this.sender = sender;
     }
 
@@ -86,9 +82,9 @@ public final class FlowChanges {
     }
 
     private Future<?> submitChange(ApiRequest request, String id, FlowChange.Builder change) {
-        return addPrecondition(request, id, change)
-                .compose(conditional -> sender.submitFlowChanges(
-                        request, Submit.newBuilder().addChanges(conditional).build()))
+        addPrecondition(request, change);
+        return sender.submitFlowChanges(
+                        request, Submit.newBuilder().addChanges(change).build())
                 .compose(outcomes -> {
                     Outcome outcome = outcomes.get(0);
                     if (outcome.getCode() != Outcome.Code.ACCEPTED) {
@@ -101,7 +97,7 @@ public final class FlowChanges {
                 });
     }
 
-    private Future<FlowChange.Builder> addPrecondition(ApiRequest request, String id, FlowChange.Builder change) {
+    private static void addPrecondition(ApiRequest request, FlowChange.Builder change) {
         String ifMatch = request.findHeader("If-Match");
         String ifNoneMatch = request.findHeader("If-None-Match");
         if (ifNoneMatch != null) {
@@ -110,11 +106,7 @@ public final class FlowChanges {
             }
             change.setExpectedRevision(0);
         } else if ("*".equals(ifMatch)) {
-            // The parent decides even for an unknown flow, because the request may be a retry.
-            return parent.awaitCurrentMirror().map(unused -> {
-                FlowRecord flow = parent.getMirror().findFlow(id);
-                return change.setExpectedRevision(flow == null ? Long.MAX_VALUE : flow.getRevision());
-            });
+            change.setMustExist(true);
         } else if (ifMatch != null) {
             Matcher tag = ENTITY_TAG.matcher(ifMatch);
             if (!tag.matches()) {
@@ -122,7 +114,6 @@ public final class FlowChanges {
             }
             change.setExpectedRevision(Long.parseLong(tag.group(2)));
         }
-        return Future.succeededFuture(change);
     }
 
     private Future<?> submitBatch(ApiRequest request) {

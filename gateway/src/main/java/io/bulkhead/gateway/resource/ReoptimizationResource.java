@@ -11,6 +11,7 @@ import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.OperationCommand;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
+import io.bulkhead.protocol.ReoptimizationProgress;
 import io.bulkhead.protocol.Reoptimize;
 import io.vertx.core.Future;
 import java.util.List;
@@ -19,7 +20,16 @@ import java.util.List;
 public final class ReoptimizationResource {
     private static final int MAX_NAMED_FLOW_COUNT = 5_000;
 
-    private record Progress(int remainingCount, int movedCount, int unchangedCount, int skippedCount, long term) {}
+    private record Progress(int remainingCount, int movedCount, int unchangedCount, int skippedCount, long term) {
+        Progress(ReoptimizationProgress progress, long term) {
+            this(
+                    progress.getRemainingCount(),
+                    progress.getMovedCount(),
+                    progress.getUnchangedCount(),
+                    progress.getSkippedCount(),
+                    term);
+        }
+    }
 
     private final ParentLink parent;
     private final ChangeSender sender;
@@ -31,7 +41,7 @@ public final class ReoptimizationResource {
 
     public void bindOperations(ApiRouter router) {
         router.bindOperation("reoptimizeFlows", this::reoptimizeFlows);
-        router.bindOperation("getReoptimization", request -> sendProgress(request, 200));
+        router.bindOperation("getReoptimization", this::getReoptimization);
     }
 
     private Future<?> reoptimizeFlows(ApiRequest request) {
@@ -49,7 +59,8 @@ public final class ReoptimizationResource {
                                 "flow.reoptimize",
                                 ids.size() == 1 ? ids.get(0) : "",
                                 ids.isEmpty() ? "all flows" : String.join(" ", ids)))
-                .compose(unused -> sendProgress(request, 202));
+                .map(reply -> reply.getOperationReply().getReoptimization())
+                .compose(progress -> request.sendJson(202, new Progress(progress, progress.getTerm())));
     }
 
     private static List<String> parseFlowIds(RequestObject body) {
@@ -65,16 +76,9 @@ public final class ReoptimizationResource {
                 .toList();
     }
 
-    private Future<?> sendProgress(ApiRequest request, int status) {
+    private Future<?> getReoptimization(ApiRequest request) {
         return sender.sendQuery(OperationQuery.newBuilder().setGetReoptimization(true))
                 .map(OperationReply::getReoptimization)
-                .compose(progress -> request.sendJson(
-                        status,
-                        new Progress(
-                                progress.getRemainingCount(),
-                                progress.getMovedCount(),
-                                progress.getUnchangedCount(),
-                                progress.getSkippedCount(),
-                                parent.getTerm())));
+                .compose(progress -> request.sendJson(200, new Progress(progress, parent.getTerm())));
     }
 }

@@ -17,7 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@code Topology} schema: the parent's inventory, joined with the state of each element. */
 record TopologyView(List<Domain> domains, List<Link> boundaryLinks) {
-    record Domain(String id, String kind, @Nullable String region, TrustState state, List<Evidence> evidence) {}
+    /** {@code drained} is null for a domain in a region. */
+    record Domain(
+            String id,
+            String kind,
+            @Nullable String region,
+            TrustState state,
+            @Nullable Boolean drained,
+            List<Evidence> evidence) {}
 
     record Evidence(String kind, String detail, long observedAtMs) {}
 
@@ -26,6 +33,7 @@ record TopologyView(List<Domain> domains, List<Link> boundaryLinks) {
             LinkEnd a,
             LinkEnd b,
             LinkStatus.State state,
+            boolean drained,
             int latencyUs,
             long capacityKbps,
             List<String> srlgs) {}
@@ -83,7 +91,7 @@ record TopologyView(List<Domain> domains, List<Link> boundaryLinks) {
         List<Evidence> evidence = status.getEvidenceList().stream()
                 .map(item -> new Evidence(item.getKind(), item.getDetail(), item.getObservedAtMs()))
                 .toList();
-        return new Domain(id, kind, region, status.getState(), evidence);
+        return new Domain(id, kind, region, status.getState(), region == null ? status.getDrained() : null, evidence);
     }
 
     private static Link describeLink(BoundaryLink link, LinkStatus status, InventoryIndex index) {
@@ -98,6 +106,7 @@ record TopologyView(List<Domain> domains, List<Link> boundaryLinks) {
                         status.getReservedBToAKbps(),
                         link.hasSiteB() ? link.getSiteB() : null),
                 status.getState(),
+                status.getDrained(),
                 link.getLatencyUs(),
                 link.getCapacityKbps(),
                 link.getSharedSrlgsList().stream().map(index::getSrlgId).toList());

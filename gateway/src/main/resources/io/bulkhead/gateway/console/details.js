@@ -18,6 +18,10 @@ const createButtonRow = (...buttons) => createElement("div", { className: "butto
 const createList = (title, items) =>
   items.length > 0 ? [createElement("h3", {}, title), createElement("ul", {}, ...items)] : [];
 
+/** A drained element is out of service whatever its state, so that comes first. */
+const createElementState = ({ state, drained }) =>
+  createElement("span", {}, ...(drained ? [createStateLabel("drained"), ", "] : []), createStateLabel(state));
+
 function describeHistoryEntry(entry) {
   const outcome = entry.reason ? `${entry.reason}: ${entry.detail}` : entry.paths.map(formatPath).join("; ");
   const summary = ` after ${entry.cause.replace("_", " ")}, ${formatTime(entry.changed_at_ms)}`;
@@ -63,7 +67,7 @@ async function describeDomain(id, topology, createFormButton) {
   return {
     content: [
       createDefinitions([
-        ["State", createStateLabel(domain.state)],
+        ["State", createElementState(domain)],
         ["Kind", domain.kind],
       ]),
       createButtonRow(
@@ -81,7 +85,7 @@ function describeLink(id, topology, createFormButton) {
   const formatLoad = (from, to) =>
     `${Math.round((100 * from.reserved_kbps) / link.capacity_kbps)}% from ${from.domain} to ${to.domain}`;
   const definitions = createDefinitions([
-    ["State", createStateLabel(link.state)],
+    ["State", createElementState(link)],
     ["Latency", formatLatency(link.latency_us)],
     ["Capacity", `${formatCount(link.capacity_kbps / 1000)} Mbit/s`],
     ["Reserved", `${formatLoad(link.a, link.b)}; ${formatLoad(link.b, link.a)}`],
@@ -91,6 +95,8 @@ function describeLink(id, topology, createFormButton) {
 }
 
 async function describeDrain(id, topology, createFormButton, { element }) {
+  const candidates = element.domain ? [] : ({ link: topology.boundary_links, domain: topology.domains }[element.kind] ?? []);
+  const known = candidates.find((candidate) => candidate.id === id);
   let status;
   try {
     status = await callApi("GET", getDrainPath(element));
@@ -98,10 +104,12 @@ async function describeDrain(id, topology, createFormButton, { element }) {
     if (failure.status !== 404) {
       throw failure;
     }
+    const isInService = ["up", "healthy"].includes(known?.state) && !known.drained;
+    const state = known ?? { state: "not drained" };
     return {
       content: [
-        createDefinitions([["State", createStateLabel("in service")]]),
-        createHint("The drain has ended, and flows may use the element."),
+        createDefinitions([["State", isInService ? createStateLabel("in service") : createElementState(state)]]),
+        createHint(`Its own drain has ended${known?.drained ? ", and it is drained with an SRLG" : ""}.`),
         createButtonRow(createFormButton(FORMS.drain, element)),
       ],
     };
@@ -113,6 +121,7 @@ async function describeDrain(id, topology, createFormButton, { element }) {
     content: [
       createDefinitions([
         ["State", createStateLabel(status.state)],
+        ["Element", known ? createStateLabel(known.state) : ""],
         ["Reason", status.drain.reason],
         ["Moving", formatCount(status.moving_flow_count)],
         ["Blocked", formatCount(status.blocked_flows.length)],

@@ -83,13 +83,26 @@ export class FlowTable {
   async refreshRows() {
     const requestNumber = ++this.#requestCount;
     const filter = Object.fromEntries(new FormData(this.#filterForm));
-    const page = await getJson("/v1/flows", {
-      ...filter,
-      ...this.#scope,
-      search: filter.search.trim(),
-      cursor: this.#cursors.at(-1),
-      limit: PAGE_SIZE,
-    });
+    const scope = this.#scope;
+    let page;
+    try {
+      page = await getJson("/v1/flows", {
+        ...filter,
+        ...scope,
+        search: filter.search.trim(),
+        cursor: this.#cursors.at(-1),
+        limit: PAGE_SIZE,
+      });
+    } catch (failure) {
+      // Paths name neither a domain inside a region nor an element that has been removed.
+      if (failure.status !== 400 || !(failure.field in scope)) {
+        throw failure;
+      }
+      if (scope === this.#scope) {
+        this.setScope(null);
+      }
+      return;
+    }
     await this.#isBuilt;
     if (requestNumber !== this.#requestCount) {
       return;

@@ -15,6 +15,9 @@ export function getDrainPath({ kind, id, domain }) {
   return `/v1/drains/${kind}/${encodeURIComponent(id)}${domain ? `?${new URLSearchParams({ domain })}` : ""}`;
 }
 
+/** Leaves out the times, which a region's report corrects by milliseconds. */
+const summarizeTrust = ({ state, evidence }) => JSON.stringify([state, evidence.map(({ kind, detail }) => [kind, detail])]);
+
 /** Unlike the topology, this listing has the domains inside regions. */
 export const fetchDomain = async (id) => requireById((await getJson("/v1/domains")).domains, id);
 
@@ -105,7 +108,7 @@ export const FORMS = {
     hint: "Lifts the quarantine, and clears the domain's suspicion and evidence.",
     fields: [{ name: "domain", label: "Domain", readOnly: true }],
     async check({ domain, shownDomain }) {
-      if (JSON.stringify(await fetchDomain(domain)) !== JSON.stringify(shownDomain)) {
+      if (summarizeTrust(await fetchDomain(domain)) !== summarizeTrust(shownDomain)) {
         throw new Error("The domain has changed since it was shown. Cancel, and check it again.");
       }
     },

@@ -27,6 +27,8 @@ function createStyle() {
       width: "mapData(load, 0, 1, 1, 3)",
       "line-color": `mapData(load, 0, 1, ${getColor("load-low")}, ${getColor("load-high")})`,
     },
+    "node[?drained]": { "background-opacity": 0.3, "border-width": 2, "border-color": getColor("suspect") },
+    "edge[?drained]": { "line-style": "dashed", "line-color": getColor("suspect"), width: 2 },
     "edge[state = 'unconfirmed']": { "line-style": "dotted" },
     "edge[state = 'down']": { "line-style": "dashed", "line-color": getColor("quarantined"), width: 2, "z-index": 5 },
     "edge.standby": createPathStyle("standby"),
@@ -51,13 +53,14 @@ export class NetworkMap {
 
   showTopology({ domains, boundary_links: links }) {
     const elements = [
-      ...domains.map(({ id, kind, state }) => ({ id: `domain:${id}`, label: id, domainKind: kind, state })),
-      ...links.map(({ id, a, b, state, capacity_kbps: capacity }) => ({
+      ...domains.map(({ id, kind, state, drained }) => ({ id: `domain:${id}`, label: id, domainKind: kind, state, drained })),
+      ...links.map(({ id, a, b, state, drained, capacity_kbps: capacity }) => ({
         id: `link:${id}`,
         label: id,
         source: `domain:${a.domain}`,
         target: `domain:${b.domain}`,
         state,
+        drained,
         load: Math.min(1, Math.max(a.reserved_kbps, b.reserved_kbps) / capacity),
       })),
     ];

@@ -40,7 +40,7 @@ final class AlarmLog {
     }
 
     /**
-     * Raises an alarm for each of {@code conditions} that has none. A condition that has spread to more elements, or that
+     * Raises an alarm for each of {@code conditions} that has none. A condition that has spread to other elements, or that
      * ended and returned between two calls, gets a new alarm: an acknowledgement covers only what the operator saw.
      */
     void raiseAlarms(List<Alarm> conditions, long timeMs) {
@@ -50,12 +50,11 @@ final class AlarmLog {
             Long previousOnsetMs = onsetTimesMs.put(key, condition.getRaisedAtMs());
             if (active != null) {
                 boolean hasReturned = previousOnsetMs != null && previousOnsetMs != condition.getRaisedAtMs();
-                if (!hasReturned && condition.getElementCount() <= Math.max(1, active.getElementCount())) {
+                if (!hasReturned && !hasSpread(active, condition)) {
                     updateAlarm(active, condition);
                     continue;
                 }
-                storeAlarm(
-                        active.toBuilder().setClearedAtMs(Math.max(1, timeMs)).build());
+                clearAlarm(active, timeMs);
             }
             storeAlarm(AlarmRecord.newBuilder()
                     .setId(Math.max(minId, alarmsById.isEmpty() ? 1 : alarmsById.lastKey() + 1))
@@ -63,9 +62,24 @@ final class AlarmLog {
                     .setSubject(condition.getSubject())
                     .setDetail(condition.getDetail())
                     .setElementCount(condition.getElementCount())
+                    .addAllElementKeys(condition.getElementKeysList())
                     .setRaisedAtMs(active == null ? condition.getRaisedAtMs() : timeMs)
                     .build());
         }
+    }
+
+    /** A record of release 0.3.0 has no keys. */
+    private static boolean hasSpread(AlarmRecord active, Alarm condition) {
+        return condition.getElementCount() > Math.max(1, active.getElementCount())
+                || (active.getElementKeysCount() > 0
+                        && !active.getElementKeysList().containsAll(condition.getElementKeysList()));
+    }
+
+    private void clearAlarm(AlarmRecord alarm, long timeMs) {
+        storeAlarm(alarm.toBuilder()
+                .setClearedAtMs(Math.max(1, timeMs))
+                .clearElementKeys()
+                .build());
     }
 
     /** Clears each alarm that is not among {@code conditions}. */
@@ -76,7 +90,7 @@ final class AlarmLog {
             if (!present.contains(getCondition(alarm))) {
                 activeAlarms.remove(getCondition(alarm));
                 onsetTimesMs.remove(getCondition(alarm));
-                storeAlarm(alarm.toBuilder().setClearedAtMs(Math.max(1, timeMs)).build());
+                clearAlarm(alarm, timeMs);
             }
         }
         int excessCount = alarmsById.size() - activeAlarms.size() - MAX_CLEARED_COUNT;
@@ -131,8 +145,11 @@ final class AlarmLog {
         AlarmRecord updated = active.toBuilder()
                 .setDetail(condition.getDetail())
                 .setElementCount(condition.getElementCount())
+                .clearElementKeys()
+                .addAllElementKeys(condition.getElementKeysList())
                 .build();
-        if (updated.getElementCount() == active.getElementCount()) {
+        if (updated.getElementCount() == active.getElementCount()
+                && updated.getElementKeysList().equals(active.getElementKeysList())) {
             indexAlarm(updated);
         } else {
             storeAlarm(updated);

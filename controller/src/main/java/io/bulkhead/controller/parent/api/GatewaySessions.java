@@ -112,7 +112,16 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
             case SUBMIT -> reply.setSubmitReply(requests.handleSubmit(message.getSubmit()));
             case GET_SEQUENCE ->
                 reply.setSequenceReply(SequenceReply.newBuilder().setSequence(feed.getSequence()));
-            case COMMAND -> reply.setOutcome(operations.executeCommand(message.getCommand()));
+            case COMMAND -> {
+                Outcome outcome = operations.executeCommand(message.getCommand());
+                if (message.getCommand().hasReoptimize() && outcome.getCode() == Outcome.Code.ACCEPTED) {
+                    reply.getOperationReplyBuilder()
+                            .setReoptimization(operations.getReoptimizationProgress().toBuilder()
+                                    .setTerm(term));
+                } else {
+                    reply.setOutcome(outcome);
+                }
+            }
             case GET_INGRESS_USAGE -> reply.setIngressUsage(requests.getIngressUsage());
             case GET_OVERVIEW -> reply.setOverview(overviews.get());
             case SET_QUARANTINE -> reply.setOutcome(setQuarantine(message.getSetQuarantine()));

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.api;
 
+import com.google.common.hash.Hashing;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Child;
@@ -12,17 +13,20 @@ import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.Decision;
 import io.bulkhead.protocol.DomainStatus;
+import io.bulkhead.protocol.Evidence;
 import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.Overview;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Describes the domains, boundary links and present alarms for operators. */
 public final class OverviewBuilder {
-    private static final int MAX_CHILD_TEXT_LENGTH = 300;
+    private static final int MAX_CHILD_TEXT_LENGTH = 500;
     private static final int MAX_MEMBER_EVIDENCE_COUNT = 16;
 
     private final Environment environment;
@@ -54,10 +58,13 @@ public final class OverviewBuilder {
     public Overview.Builder buildOverview() {
         Overview.Builder overview = Overview.newBuilder();
         Map<String, Alarm> alarms = new LinkedHashMap<>();
+        BitSet drainedDomains = network.addDrainedDomains(new BitSet());
         for (Child child : children.getAll()) {
             DomainStatus status = trust.getStatus(child);
             Decision decision = decisions.findQuarantine(child.id);
-            overview.addDomains(status.toBuilder().setDecisionRevision(decision == null ? 0 : decision.getRevision()));
+            overview.addDomains(status.toBuilder()
+                    .setDecisionRevision(decision == null ? 0 : decision.getRevision())
+                    .setDrained(drainedDomains.get(child.number)));
             addDomainAlarms(alarms, child, status);
             addMembers(overview, child);
         }
@@ -69,6 +76,7 @@ public final class OverviewBuilder {
             overview.addLinks(LinkStatus.newBuilder()
                     .setNumber(link.getNumber())
                     .setState(state)
+                    .setDrained(network.getDrainedLinks().get(link.getNumber()))
                     .setReservedAToBKbps(ledger.getReservedKbps(2 * link.getNumber()))
                     .setReservedBToAKbps(ledger.getReservedKbps(2 * link.getNumber() + 1)));
             if (state == LinkStatus.State.DOWN) {
@@ -82,7 +90,12 @@ public final class OverviewBuilder {
         environment
                 .listReplicaAlarms()
                 .forEach(alarm -> addAlarm(
-                        alarms, alarm.getKind(), alarm.getSubject(), alarm.getDetail(), alarm.getElementCount()));
+                        alarms,
+                        alarm.getKind(),
+                        alarm.getSubject(),
+                        alarm.getDetail(),
+                        alarm.getElementCount(),
+                        List.of()));
         alarmsByKey = alarms;
         return overview.addAllAlarms(alarms.values());
     }
@@ -118,7 +131,11 @@ public final class OverviewBuilder {
     private static void applyUnreportedDecision(DomainStatus.Builder status, Decision decision) {
         status.setDecisionRevision(decision.getRevision());
         if (decision.getQuarantine().getQuarantined()) {
-            status.setState(TrustState.QUARANTINED);
+            List<Evidence> keptEvidence = status.getEvidenceList().stream()
+                    .filter(evidence -> !TrustRegistry.isReplacedReason(
+                            evidence, decision.getQuarantine().getReason()))
+                    .toList();
+            status.setState(TrustState.QUARANTINED).clearEvidence().addAllEvidence(keptEvidence);
             if (status.getEvidenceList().stream()
                     .noneMatch(evidence -> evidence.getKind().equals(TrustRegistry.OPERATOR_EVIDENCE))) {
                 status.addEvidenceBuilder()
@@ -143,10 +160,16 @@ public final class OverviewBuilder {
                 status.getEvidenceList().stream()
                         .map(item -> item.getKind() + ": " + item.getDetail())
                         .toList());
+        List<Long> evidenceKeys = status.getEvidenceList().stream()
+                .map(item -> Hashing.farmHashFingerprint64()
+                                .hashUnencodedChars(item.getKind())
+                                .asLong()
+                        ^ item.getObservedAtMs())
+                .toList();
         if (status.getState() == TrustState.QUARANTINED) {
-            addAlarm(alarms, "domain_quarantined", child.id, evidence);
+            addAlarm(alarms, "domain_quarantined", child.id, evidence, 1, evidenceKeys);
         } else if (status.getState() == TrustState.SUSPECT) {
-            addAlarm(alarms, "domain_suspect", child.id, evidence);
+            addAlarm(alarms, "domain_suspect", child.id, evidence, 1, evidenceKeys);
         }
         if (child.getSession() == null) {
             addAlarm(
@@ -164,7 +187,8 @@ public final class OverviewBuilder {
                     truncate(alarm.getKind()),
                     child.id + "/" + truncate(alarm.getSubject()),
                     truncate(alarm.getDetail()),
-                    alarm.getElementCount());
+                    alarm.getElementCount(),
+                    List.of());
         }
     }
 
@@ -173,10 +197,16 @@ public final class OverviewBuilder {
     }
 
     private void addAlarm(Map<String, Alarm> alarms, String kind, String subject, String detail) {
-        addAlarm(alarms, kind, subject, detail, 1);
+        addAlarm(alarms, kind, subject, detail, 1, List.of());
     }
 
-    private void addAlarm(Map<String, Alarm> alarms, String kind, String subject, String detail, int elementCount) {
+    private void addAlarm(
+            Map<String, Alarm> alarms,
+            String kind,
+            String subject,
+            String detail,
+            int elementCount,
+            List<Long> elementKeys) {
         String key = kind + " " + subject;
         Alarm previous = alarmsByKey.get(key);
         long raisedAtMs = previous == null ? environment.getWallTimeMs() : previous.getRaisedAtMs();
@@ -187,6 +217,7 @@ public final class OverviewBuilder {
                         .setSubject(subject)
                         .setDetail(detail)
                         .setElementCount(elementCount)
+                        .addAllElementKeys(elementKeys)
                         .setRaisedAtMs(raisedAtMs)
                         .build());
     }

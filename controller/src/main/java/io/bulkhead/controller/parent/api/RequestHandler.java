@@ -199,7 +199,9 @@ public final class RequestHandler {
 
     /** {@code revision} is 0 if there is no flow. A retry is not checked again: its idempotency key has a reply. */
     private static boolean meetsPrecondition(FlowChange change, long revision) {
-        return !change.hasExpectedRevision() || change.getExpectedRevision() == revision;
+        return change.hasExpectedRevision()
+                ? change.getExpectedRevision() == revision
+                : !change.getMustExist() || revision != 0;
     }
 
     private static Outcome buildMismatch(FlowChange change, long revision) {
@@ -210,7 +212,10 @@ public final class RequestHandler {
             detail = "an earlier request of the batch changes the flow";
         }
         return buildError(
-                Outcome.Code.REVISION_MISMATCH, "revision", Long.toString(change.getExpectedRevision()), detail);
+                Outcome.Code.REVISION_MISMATCH,
+                "revision",
+                change.getMustExist() ? "*" : Long.toString(change.getExpectedRevision()),
+                detail);
     }
 
     private static Outcome buildError(Outcome.Code code, InvalidFieldException error) {

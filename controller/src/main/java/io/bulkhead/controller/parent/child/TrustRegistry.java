@@ -51,7 +51,9 @@ public final class TrustRegistry {
     private static final long SHORT_EXCLUSION_NS = 5_000 * Timing.MS;
 
     private static final long SLOWNESS_NS = 3_000 * Timing.MS;
-    private static final int MAX_DETAIL_LENGTH = 300;
+
+    /** As the limit of an operator's reason in the API. */
+    private static final int MAX_DETAIL_LENGTH = 500;
 
     private static final class DomainTrustState {
         boolean isQuarantined;
@@ -190,10 +192,20 @@ public final class TrustRegistry {
     /** Only for the domain's own authenticated misbehavior, or on an operator's word. */
     public void quarantine(int domain, String kind, String detail) {
         DomainTrustState state = states[domain];
+        if (kind.equals(OPERATOR_EVIDENCE)) {
+            state.evidence.values().removeIf(evidence -> isReplacedReason(evidence, detail));
+        }
         if (addEvidence(domain, kind, detail) || !state.isQuarantined) {
             state.isQuarantined = true;
             write(domain);
         }
+    }
+
+    /** Returns whether an operator's quarantine with {@code reason} replaces {@code evidence}. */
+    public static boolean isReplacedReason(Evidence evidence, String reason) {
+        return evidence.getKind().equals(OPERATOR_EVIDENCE)
+                && !reason.isEmpty()
+                && !reason.equals(evidence.getDetail());
     }
 
     /** For what others have observed, which proves nothing. */

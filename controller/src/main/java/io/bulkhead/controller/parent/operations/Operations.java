@@ -32,6 +32,7 @@ import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Placement;
 import io.bulkhead.protocol.ProbeResults;
 import io.bulkhead.protocol.RegionDrain;
+import io.bulkhead.protocol.ReoptimizationProgress;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Risk;
 import io.bulkhead.protocol.SetDrain;
@@ -146,6 +147,10 @@ public final class Operations {
         if (prober.getCount() > 0) {
             report.getReceivedProbesList().forEach(nonce -> prober.onProbeReceived(child, nonce));
         }
+    }
+
+    public ReoptimizationProgress getReoptimizationProgress() {
+        return reoptimizer.getProgress();
     }
 
     public Outcome executeCommand(OperationCommand command) {

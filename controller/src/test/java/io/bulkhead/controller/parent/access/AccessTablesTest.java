@@ -154,6 +154,30 @@ class AccessTablesTest {
     }
 
     @Test
+    void acknowledgementCoversNoOtherElementAfterFailover() {
+        Alarm.Builder cuts = Alarm.newBuilder().setKind("interior_link_down").setElementCount(2);
+        AlarmLog first = new AlarmLog(store, this::applyWrite);
+        first.raiseAlarms(List.of(cuts.build()), 1);
+        first.acknowledgeAlarm(1, "alice", 2);
+        first.raiseAlarms(List.of(cuts.addElementKeys(7).addElementKeys(8).build()), 3);
+        assertThat(first.getAlarms().getAlarmsCount())
+                .as("after a record without keys gets them")
+                .isOne();
+
+        AlarmLog second = new AlarmLog(store, this::applyWrite);
+        second.raiseAlarms(
+                List.of(cuts.setElementCount(1)
+                        .clearElementKeys()
+                        .addElementKeys(9)
+                        .build()),
+                4);
+
+        assertThat(second.getAlarms().getAlarmsList())
+                .map(AlarmRecord::getAcknowledgedBy)
+                .containsExactly("", "alice");
+    }
+
+    @Test
     void acknowledgementCoversRepairsButNoNewFault() {
         Alarm.Builder cuts = Alarm.newBuilder().setKind("interior_link_down");
         AlarmLog first = new AlarmLog(store, this::applyWrite);
