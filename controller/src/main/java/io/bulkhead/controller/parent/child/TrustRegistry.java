@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.child;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.bulkhead.controller.Environment;
@@ -15,7 +16,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -126,13 +126,13 @@ public final class TrustRegistry {
 
     /** The limits cover a record without an end, and a wall clock that has changed. */
     private long restoreEndNs(long endMs, long baseDurationNs) {
-        long remainingNs = TimeUnit.MILLISECONDS.toNanos(endMs - environment.getWallTimeMs());
+        long remainingNs = LongMath.saturatedMultiply(endMs - environment.getWallTimeMs(), Timing.MS);
         return environment.getTimeNs()
                 + Longs.constrainToRange(remainingNs, baseDurationNs, baseDurationNs << MAX_DOUBLING_COUNT);
     }
 
     private long toWallTimeMs(long timeNs) {
-        return environment.getWallTimeMs() + TimeUnit.NANOSECONDS.toMillis(timeNs - environment.getTimeNs());
+        return environment.getWallTimeMs() + (timeNs - environment.getTimeNs()) / Timing.MS;
     }
 
     /** Returns the domains that get no new transit: the quarantined ones, and the blackholes. */
