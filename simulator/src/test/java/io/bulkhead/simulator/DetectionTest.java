@@ -115,6 +115,28 @@ class DetectionTest {
                 .isLessThan(maxDurationMs);
     }
 
+    /** Each change modifies the route's hop meters, which restarts their counters. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10})
+    void rateChangesDoNotHideALinkThatLosesOnePacketIn(int packetCount) {
+        ChainFixture fixture = new ChainFixture(DIAMOND);
+        FlowSpec flow = fixture.startFlow("a", "e");
+        FlowSpec.Builder changing = fixture.createFlow("a", "e");
+        fixture.repeatTask(
+                200,
+                () -> fixture.cluster
+                        .getOperator()
+                        .putFlow(changing.setBandwidthKbps(changing.getBandwidthKbps() ^ 16)
+                                .build()));
+        fixture.runForMs(20_000);
+        assertNothingIsDetected(fixture);
+
+        dropOnePacketIn(fixture, packetCount, "b-e");
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isRoutedThrough(flow, "c")))
+                .isLessThan(2_000);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 30, 70})
     void flowWithoutAnotherPathKeepsItsLossyLink(int lossPercent) {

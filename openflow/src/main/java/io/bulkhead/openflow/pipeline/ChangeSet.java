@@ -17,6 +17,8 @@ public final class ChangeSet {
     public interface MeteredRule {
         long getMeterId();
 
+        CounterOffset getCounterOffset();
+
         /** Returns whether a modification must be measured even in a large change set. */
         boolean isMeasurementDue();
 
@@ -37,6 +39,10 @@ public final class ChangeSet {
     final List<MeteredRule> modifiedRules = new ArrayList<>();
 
     ChangeSet() {}
+
+    public List<MeteredRule> getModifiedRules() {
+        return modifiedRules;
+    }
 
     public List<MeteredRule> selectMeasuredRules() {
         return modifiedRules.size() <= MAX_MEASURED_COUNT

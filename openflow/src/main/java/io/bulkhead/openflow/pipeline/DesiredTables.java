@@ -360,8 +360,9 @@ public final class DesiredTables {
                 || !(rule.id instanceof RouteRuleId id)) {
             return null;
         }
-        return new HopCounter(
-                id.boundaryPort(), id.routeLabel(), statistics.getPassedPacketCount() + rule.state.sentProbeCount);
+        CounterOffset offset = rule.state.counterOffset;
+        long uncountedCount = rule.state.sentProbeCount + (offset == null ? 0 : offset.getPacketCount());
+        return new HopCounter(id.boundaryPort(), id.routeLabel(), statistics.getPassedPacketCount() + uncountedCount);
     }
 
     /** The rule is the standby if {@code meter} is null. */

@@ -22,11 +22,18 @@ public final class RateMeters {
         private final long key;
         private final int meterId;
         private final RateMeter meter;
+        private final CounterOffset counterOffset;
 
         TrackedMeter(long key, Rule rule) {
             this.key = key;
             meterId = rule.state.meterId;
             meter = requireNonNull(rule.state.rateMeter);
+            counterOffset = requireNonNull(rule.state.counterOffset);
+        }
+
+        @Override
+        public CounterOffset getCounterOffset() {
+            return counterOffset;
         }
 
         @Override
@@ -129,6 +136,7 @@ public final class RateMeters {
             }
             if (rule.state.rateMeter != null) {
                 rule.state.rateMeter.discardReading();
+                requireNonNull(rule.state.counterOffset).resetOffset();
             }
         });
     }
@@ -142,6 +150,7 @@ public final class RateMeters {
     private static RateMeter getMeter(Rule rule) {
         if (rule.state.rateMeter == null) {
             rule.state.rateMeter = new RateMeter(getDesiredLimit(rule), rule.id instanceof HopId);
+            rule.state.counterOffset = new CounterOffset();
         }
         return rule.state.rateMeter;
     }

@@ -24,6 +24,10 @@ final class Rule {
 
         /** Null until the limit of the rule's meter changes. */
         @Nullable
+        CounterOffset counterOffset;
+
+        /** Null until the limit of the rule's meter changes. */
+        @Nullable
         RateMeter rateMeter;
     }
 

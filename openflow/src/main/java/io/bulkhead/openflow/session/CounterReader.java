@@ -47,6 +47,7 @@ final class CounterReader {
     private final AgeMarkers markers = new AgeMarkers();
     private int readCount;
     private boolean isReadingAllRoutes;
+    private boolean hasLiveCounters;
 
     /**
      * A probe counts once the switch has answered a later request. One that a broken connection lost would otherwise look
@@ -57,6 +58,11 @@ final class CounterReader {
     CounterReader(DesiredTables tables, DataPlane.Listener listener) {
         this.tables = tables;
         this.listener = listener;
+    }
+
+    /** Returns whether the latest counters included their own age marker. */
+    boolean hasLiveCounters() {
+        return hasLiveCounters;
     }
 
     void recordProbe(int boundaryPort, int routeLabel) {
@@ -138,6 +144,7 @@ final class CounterReader {
                 read.counters.add(counter);
             } else if (statistics.getMeterId() == ageMeterId) {
                 read.asOfRound = markers.findAsOfRound(statistics.getPassedPacketCount(), statistics.getByteCount());
+                hasLiveCounters = read.asOfRound == read.round;
             }
         }
     }

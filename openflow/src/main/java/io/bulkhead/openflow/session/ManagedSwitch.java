@@ -57,7 +57,7 @@ final class ManagedSwitch implements SessionHandler {
     private final Term term;
     private final SwitchMonitor monitor;
     private final CounterReader counterReader;
-    private final MeterReader meterReader = new MeterReader();
+    private final MeterReader meterReader;
     private final SwitchAuditor auditor;
     private final CapacityMonitor capacityMonitor;
     private final BarrierQueue barriers = new BarrierQueue();
@@ -94,6 +94,7 @@ final class ManagedSwitch implements SessionHandler {
         this.term = term;
         this.monitor = new SwitchMonitor(layout, term.listener(), term.onProbe());
         this.counterReader = new CounterReader(tables, term.listener());
+        this.meterReader = new MeterReader(counterReader::hasLiveCounters);
         this.auditor = new SwitchAuditor(switchNumber, tables, term.listener());
         this.capacityMonitor = new CapacityMonitor(switchNumber, tables.getCapacity(), term.listener());
     }
@@ -239,9 +240,7 @@ final class ManagedSwitch implements SessionHandler {
         sendGeneration();
         reviewMeters(SwitchDriver.TICK_INTERVAL_MS);
         if (phase == Phase.WRITING) {
-            tables.getRateMeters()
-                    .listThrottledRules()
-                    .forEach(rule -> meterReader.requestReading(getSession(), rule, false));
+            tables.getRateMeters().listThrottledRules().forEach(rule -> meterReader.requestReading(getSession(), rule));
         }
         if (session == null || phase == Phase.WAITING_FOR_ADOPTION) {
             if (remainingConnectTicks > 0 && --remainingConnectTicks == 0) {

@@ -2,34 +2,82 @@ package io.bulkhead.openflow.session;
 
 import io.bulkhead.openflow.pipeline.ChangeSet;
 import io.bulkhead.openflow.pipeline.ChangeSet.MeteredRule;
+import io.bulkhead.openflow.pipeline.CounterOffset.Reading;
+import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.MeterStatistics;
 import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Reads the counters of the meters that a change set measures, before and after its messages. */
+/** Reads the counters of the meters that a change set measures, directly before and after their modifications. */
 final class MeterReader {
     /** Bounds the memory for a switch that ignores these requests. */
     private static final int MAX_READ_COUNT = 16_384;
 
     private final Long2ObjectMap<Consumer<MeterStatistics>> receiversByXid = new Long2ObjectOpenHashMap<>();
 
-    /** {@code messages} are those of {@code changes}. */
-    void sendChanges(SwitchSession session, ChangeSet changes, List<byte[]> messages) {
-        List<MeteredRule> measuredRules = changes.selectMeasuredRules();
-        measuredRules.forEach(rule -> requestReading(session, rule, true));
-        session.sendAll(messages);
-        measuredRules.forEach(rule -> requestReading(session, rule, false));
+    private final BooleanSupplier hasLiveCounters;
+
+    MeterReader(BooleanSupplier hasLiveCounters) {
+        this.hasLiveCounters = hasLiveCounters;
     }
 
-    void requestReading(SwitchSession session, MeteredRule rule, boolean precedesChange) {
-        if (receiversByXid.size() < MAX_READ_COUNT) {
-            receiversByXid.put(
-                    session.sendRequest(Requests.createCounterRead(rule.getMeterId())),
-                    rule.startReading(precedesChange));
+    /** {@code messages} are those of {@code changes}. */
+    void sendChanges(SwitchSession session, ChangeSet changes, List<byte[]> messages) {
+        Long2ObjectMap<MeteredRule> measuredRulesById = new Long2ObjectOpenHashMap<>();
+        changes.selectMeasuredRules().forEach(rule -> measuredRulesById.put(rule.getMeterId(), rule));
+        if (receiversByXid.size() + 2 * measuredRulesById.size() > MAX_READ_COUNT) {
+            measuredRulesById.clear();
         }
+        for (MeteredRule rule : changes.getModifiedRules()) {
+            // A cached count lacks the latest packets before the modification.
+            if (!measuredRulesById.containsKey(rule.getMeterId()) || !hasLiveCounters.getAsBoolean()) {
+                rule.getCounterOffset().resetOffset();
+            }
+        }
+        int sentCount = 0;
+        for (int index = 0; index < messages.size() && !measuredRulesById.isEmpty(); index++) {
+            byte[] message = messages.get(index);
+            MeteredRule rule = Wire.getType(message) == Wire.METER_MOD
+                    ? measuredRulesById.remove(MeterMods.getMeterId(message))
+                    : null;
+            if (rule != null) {
+                session.sendAll(messages.subList(sentCount, index));
+                sendModification(session, rule, message);
+                sentCount = index + 1;
+            }
+        }
+        session.sendAll(messages.subList(sentCount, messages.size()));
+    }
+
+    private void sendModification(SwitchSession session, MeteredRule rule, byte[] modification) {
+        BiConsumer<Reading, Reading> offsetReceiver =
+                hasLiveCounters.getAsBoolean() ? rule.getCounterOffset().startModification() : (before, after) -> {};
+        List<Reading> readings = new ArrayList<>(2);
+        Consumer<MeterStatistics> collector = statistics -> {
+            readings.add(new Reading(statistics));
+            if (readings.size() == 2) {
+                offsetReceiver.accept(readings.get(0), readings.get(1));
+            }
+        };
+        sendRead(session, rule, rule.startReading(true).andThen(collector));
+        session.sendAll(List.of(modification));
+        sendRead(session, rule, rule.startReading(false).andThen(collector));
+    }
+
+    void requestReading(SwitchSession session, MeteredRule rule) {
+        if (receiversByXid.size() < MAX_READ_COUNT) {
+            sendRead(session, rule, rule.startReading(false));
+        }
+    }
+
+    private void sendRead(SwitchSession session, MeteredRule rule, Consumer<MeterStatistics> receiver) {
+        receiversByXid.put(session.sendRequest(Requests.createCounterRead(rule.getMeterId())), receiver);
     }
 
     /** Returns whether {@code message} answers one of this object's requests. A failed read is only a missing one. */

@@ -61,7 +61,7 @@ public final class Meter {
         configure(meterMod, nowNs);
     }
 
-    /** Keeps the counters. As on Open vSwitch, a modification fills the bucket. */
+    /** As on Open vSwitch, a modification fills the bucket and restarts the counters. */
     void configure(byte[] meterMod, long nowNs) throws OpenFlowException {
         checkBand(meterMod);
         int newFlags = Bytes.readU16(meterMod, FLAGS_OFFSET);
@@ -83,6 +83,10 @@ public final class Meter {
         burstSize = newBurstSize;
         capacity = (double) (hasBurst ? burstSize : rate);
         tokens = capacity;
+        packetCount = 0;
+        byteCount = 0;
+        droppedPacketCount = 0;
+        droppedByteCount = 0;
     }
 
     private static void checkBand(byte[] meterMod) throws OpenFlowException {

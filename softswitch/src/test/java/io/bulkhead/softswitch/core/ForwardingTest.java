@@ -279,17 +279,22 @@ final class ForwardingTest {
         fixture.nowNs += SECOND_NS / 4;
         assertThat(countAdmittedFrames(20)).isEqualTo(2);
 
+        assertMeterCounts(40, 34);
+
         fixture.install(createPacketMeter(OFMeterModCommand.MODIFY, 5, 10, 7));
         assertThat(countAdmittedFrames(20))
                 .as("a modification fills the bucket")
                 .isEqualTo(7);
+        assertMeterCounts(20, 13);
+    }
 
+    private void assertMeterCounts(int packetCount, int droppedCount) {
         OFMeterStats statistics = fixture.controller
                 .request(FACTORY.buildMeterStatsRequest().setMeterId(5).build(), OFMeterStatsReply.class)
                 .getEntries()
                 .get(0);
-        assertThat(statistics.getPacketInCount()).isEqualTo(U64.of(60));
-        assertThat(statistics.getBandStats().get(0).getPacketBandCount()).isEqualTo(U64.of(47));
+        assertThat(statistics.getPacketInCount()).isEqualTo(U64.of(packetCount));
+        assertThat(statistics.getBandStats().get(0).getPacketBandCount()).isEqualTo(U64.of(droppedCount));
     }
 
     @Test
