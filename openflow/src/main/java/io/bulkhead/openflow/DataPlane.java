@@ -177,8 +177,12 @@ public interface DataPlane {
     /** Passes the counters of a switch's ports to {@code onRead}; never, if the switch does not provide them. */
     void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead);
 
-    /** The packet counts of one port. A count that the switch does not keep is negative. */
-    record PortCounters(int port, long receivedCount, long sentCount) {}
+    /**
+     * The packet and byte counts of one port. A count that the switch does not keep is negative.
+     *
+     * @param ageNs the time since the port's creation, on the switch's clock
+     */
+    record PortCounters(int port, long receivedCount, long sentCount, long sentByteCount, long ageNs) {}
 
     /**
      * How a synchronized switch differed from the desired state.

@@ -14,9 +14,11 @@ import java.util.BitSet;
 /** Sends the probes, counter reads and pings with which the parent checks routes. */
 final class Measurements {
     private final DomainContext context;
+    private final PortUtilization utilization;
 
     Measurements(DomainContext context) {
         this.context = context;
+        utilization = new PortUtilization(context.interior.inventory);
     }
 
     void applyCommands(Commands commands) {
@@ -30,6 +32,7 @@ final class Measurements {
                 context.reports.setUrgentRound(request.getRound());
             }
             if (request.getPingsSwitches()) {
+                utilization.setBoundaryCapacities(request);
                 pingSwitches(request.getRound());
             }
         }
@@ -74,13 +77,18 @@ final class Measurements {
                         marker.getNonce(), context.environment.getTimeNs() - marker.getTransitNs()));
     }
 
+    /** The parent's short packet timeout runs only between replies, so there is none while a queue may hold a backlog. */
     private void pingSwitches(long round) {
         BitSet awaitedSwitches = new BitSet();
+        BitSet busySwitches = new BitSet();
         for (int index = 0; index < context.interior.graph.getSwitchCount(); index++) {
             int switchNumber = index;
+            context.dataPlane.readPortCounters(
+                    switchNumber,
+                    readings -> busySwitches.set(switchNumber, utilization.addReadings(switchNumber, readings)));
             awaitedSwitches.set(switchNumber, context.dataPlane.pingSwitch(switchNumber, () -> {
                 awaitedSwitches.clear(switchNumber);
-                if (awaitedSwitches.isEmpty()) {
+                if (awaitedSwitches.isEmpty() && busySwitches.isEmpty()) {
                     context.reports.addPingReply(round);
                 }
             }));

@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,11 @@ final class ObservationRelay {
 
     /** The nonces of the parent's recent clock markers for the source of a route. */
     private final LongLinkedOpenHashSet sourceMarkers = new LongLinkedOpenHashSet();
+
+    /** The children that have not answered the parent's latest ping, and the own round that has relayed it. */
+    private final BitSet pingedChildren = new BitSet();
+
+    private long pingRound;
 
     ObservationRelay(RegionContext context, InheritedRoutes routes, RouteMonitor monitor, UpwardReport report) {
         this.context = context;
@@ -93,6 +99,10 @@ final class ObservationRelay {
     void requestCounters(CounterRequest request) {
         long ownRound = monitor.relayRequest(request);
         parentRounds.put(ownRound, request.getRound());
+        if (request.getPingsSwitches()) {
+            pingRound = ownRound;
+            context.children().getAll().forEach(child -> pingedChildren.set(child.number, child.getSession() != null));
+        }
         relayedCounters.put(ownRound, new LongOpenHashSet());
         relayedCounters.headMap(ownRound - MAX_OPEN_ROUND_COUNT).clear();
         if (parentRounds.size() > MAX_RELAYED_COUNT) {
@@ -132,7 +142,22 @@ final class ObservationRelay {
                 report.addCommitment(commitment);
             }
         }
-        childReport.getCountersList().forEach(counters -> relayCounters(child, counters));
+        for (RouteCounters counters : childReport.getCountersList()) {
+            relayCounters(child, counters);
+            relayPingReply(child, counters);
+        }
+    }
+
+    private void relayPingReply(Child child, RouteCounters counters) {
+        if (counters.getAreSwitchesResponsive()
+                && counters.getRound() == pingRound
+                && pingedChildren.get(child.number)) {
+            pingedChildren.clear(child.number);
+            Long parentRound = parentRounds.get(pingRound);
+            if (pingedChildren.isEmpty() && parentRound != null) {
+                report.addPingReply(parentRound);
+            }
+        }
     }
 
     private @Nullable Route findRouteIn(Child child, int label) {

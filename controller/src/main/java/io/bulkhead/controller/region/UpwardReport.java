@@ -91,6 +91,11 @@ final class UpwardReport {
                 .addPacketCounts(packetCount);
     }
 
+    void addPingReply(long round) {
+        editAwaited();
+        counters.getOrAddGroup(round, round).setAreSwitchesResponsive(true);
+    }
+
     /** Returns the report and starts the next. */
     Report.Builder takeReport() {
         Report.Builder taken = report.addAllFailedRoutes(failedRoutes)

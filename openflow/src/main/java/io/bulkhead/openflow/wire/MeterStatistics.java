@@ -46,8 +46,7 @@ public final class MeterStatistics {
 
     /** Returns the time since the meter's creation. */
     public long getAgeNs() {
-        return Wire.readU32(reply, offset + DURATION_OFFSET) * 1_000_000_000
-                + Wire.readU32(reply, offset + DURATION_OFFSET + Integer.BYTES);
+        return Wire.readDurationNs(reply, offset + DURATION_OFFSET);
     }
 
     private long subtractDropped(long totalCount, int offsetInBand) {

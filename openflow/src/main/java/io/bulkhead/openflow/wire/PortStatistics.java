@@ -8,6 +8,8 @@ public final class PortStatistics {
     // The layout of an ofp_port_stats.
     private static final int RECEIVED_OFFSET = 8;
     private static final int SENT_OFFSET = 16;
+    private static final int SENT_BYTES_OFFSET = 32;
+    private static final int DURATION_OFFSET = 104;
     private static final int ITEM_LENGTH = 112;
 
     private PortStatistics() {}
@@ -19,7 +21,9 @@ public final class PortStatistics {
             consumer.accept(new PortCounters(
                     (int) Wire.readU32(reply, offset),
                     Wire.readU64(reply, offset + RECEIVED_OFFSET),
-                    Wire.readU64(reply, offset + SENT_OFFSET)));
+                    Wire.readU64(reply, offset + SENT_OFFSET),
+                    Wire.readU64(reply, offset + SENT_BYTES_OFFSET),
+                    Wire.readDurationNs(reply, offset + DURATION_OFFSET)));
         }
     }
 }

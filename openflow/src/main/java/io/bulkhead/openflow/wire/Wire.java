@@ -106,6 +106,11 @@ public final class Wire {
         return (long) readU16(bytes, offset) << 16 | readU16(bytes, offset + 2);
     }
 
+    /** Reads a pair of duration_sec and duration_nsec. */
+    static long readDurationNs(byte[] message, int offset) {
+        return readU32(message, offset) * 1_000_000_000 + readU32(message, offset + Integer.BYTES);
+    }
+
     public static long readU64(byte[] bytes, int offset) {
         return readU32(bytes, offset) << 32 | readU32(bytes, offset + 4);
     }

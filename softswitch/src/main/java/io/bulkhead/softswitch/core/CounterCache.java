@@ -8,6 +8,7 @@ import io.bulkhead.softswitch.pipeline.Meter;
 import io.bulkhead.softswitch.pipeline.OpenFlowException;
 import io.bulkhead.softswitch.pipeline.SwitchTables;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -40,6 +41,9 @@ final class CounterCache {
     private final IdentityHashMap<Port, OFPortStatsEntry> statisticsByPort = new IdentityHashMap<>();
     private long nextRefreshNs;
 
+    /** The ports' durations count from their first read. */
+    private long startNs = Long.MAX_VALUE;
+
     /** With an {@code intervalMs} of 0, the live counters are reported. */
     CounterCache(long datapathId, List<Port> ports, int intervalMs) {
         this.ports = ports;
@@ -68,8 +72,15 @@ final class CounterCache {
         replaceCounters(meter, output, startOffset, METER_COUNTER_OFFSETS);
     }
 
-    OFPortStatsEntry getStatistics(Port port) {
-        return statisticsByPort.getOrDefault(port, port.getStatistics());
+    OFPortStatsEntry getStatistics(Port port, long nowNs) {
+        startNs = Math.min(startNs, nowNs);
+        Duration age = Duration.ofNanos(nowNs - startNs);
+        return statisticsByPort
+                .getOrDefault(port, port.getStatistics())
+                .createBuilder()
+                .setDurationSec(age.toSeconds())
+                .setDurationNsec(age.toNanosPart())
+                .build();
     }
 
     private void copyCounters(SwitchTables tables, long nowNs) {

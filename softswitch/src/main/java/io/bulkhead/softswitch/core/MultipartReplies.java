@@ -135,7 +135,7 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
             case PORT ->
                 split(
                         selectPorts(((OFPortStatsRequest) request).getPortNo()).stream()
-                                .map(counters::getStatistics),
+                                .map(port -> counters.getStatistics(port, nowNs)),
                         part -> FACTORY.buildPortStatsReply().setEntries(part));
             case GROUP -> describeGroupCounters(((OFGroupStatsRequest) request).getGroup());
             case GROUP_DESC ->

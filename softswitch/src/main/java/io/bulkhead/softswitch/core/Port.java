@@ -22,6 +22,8 @@ public final class Port {
     long receivedByteCount;
     long transmittedPacketCount;
     long transmittedByteCount;
+    private long queuedPacketCount;
+    private long queuedByteCount;
 
     Port(int index, int number, long speedKbps) {
         this.index = index;
@@ -42,11 +44,17 @@ public final class Port {
         return isUp;
     }
 
+    /** Like hardware, the port counts a frame as transmitted only once it has left the queue. Negative when it leaves. */
+    public void addQueuedFrames(int frameCount, int byteCount) {
+        queuedPacketCount += frameCount;
+        queuedByteCount += byteCount;
+    }
+
     void resetCounters() {
         receivedPacketCount = 0;
         receivedByteCount = 0;
-        transmittedPacketCount = 0;
-        transmittedByteCount = 0;
+        transmittedPacketCount = queuedPacketCount;
+        transmittedByteCount = queuedByteCount;
     }
 
     OFPortDesc getDescription(long datapathId) {
@@ -67,8 +75,8 @@ public final class Port {
                 .setPortNo(OFPort.of(number))
                 .setRxPackets(U64.of(receivedPacketCount))
                 .setRxBytes(U64.of(receivedByteCount))
-                .setTxPackets(U64.of(transmittedPacketCount))
-                .setTxBytes(U64.of(transmittedByteCount))
+                .setTxPackets(U64.of(transmittedPacketCount - queuedPacketCount))
+                .setTxBytes(U64.of(transmittedByteCount - queuedByteCount))
                 .build();
     }
 }

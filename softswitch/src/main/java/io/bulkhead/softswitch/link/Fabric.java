@@ -205,6 +205,7 @@ public final class Fabric {
             sendFrame(linkEnd, frame);
         } else {
             transmitter.enqueueFrame(frame);
+            linkEnd.port.addQueuedFrames(1, frame.getLength());
             scheduleTransmission(linkEnd);
         }
     }
@@ -224,7 +225,9 @@ public final class Fabric {
     private void sendStartedFrames(LinkEnd linkEnd) {
         Transmitter transmitter = linkEnd.transmitter;
         while (transmitter.hasWaitingFrames() && transmitter.getIdleFromNs() <= nowNs) {
-            sendFrame(linkEnd, transmitter.startNextFrame());
+            Frame frame = transmitter.startNextFrame();
+            linkEnd.port.addQueuedFrames(-1, -frame.getLength());
+            sendFrame(linkEnd, frame);
         }
     }
 

@@ -164,7 +164,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
                             >= (survey.deliveries.isEmpty() ? MAX_SURVEY_NS : MIN_SURVEY_INTERVAL_NS)) {
                 surveysByDomain.remove(domain);
             }
-            if (survey != null && survey.needsPings(nowNs) && !child.isRegion) {
+            if (survey != null && survey.needsPings(nowNs)) {
                 rounds.requestPing(domain, nowNs);
             }
             boolean awaitsDelivery = trust.isSilent(domain) && witnessesByDomain.containsKey(domain);

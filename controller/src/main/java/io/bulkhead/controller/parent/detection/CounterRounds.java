@@ -8,6 +8,7 @@ import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.CounterRequest;
 import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.replication.TokenBucket;
+import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ final class CounterRounds {
         long counterAllowance;
     }
 
+    private final BoundaryTopology topology;
     private final Children children;
     private final ChildState[] states;
     private final long[] startTimesNs = new long[DATED_ROUND_COUNT];
@@ -64,9 +66,10 @@ final class CounterRounds {
      * random offset because a group that has lost state repeats its terms. They stay positive, although the term after a
      * restore has 51 bits.
      */
-    CounterRounds(Children children, int domainCount, long term, RandomGenerator random) {
+    CounterRounds(BoundaryTopology topology, Children children, long term, RandomGenerator random) {
+        this.topology = topology;
         this.children = children;
-        states = new ChildState[domainCount];
+        states = new ChildState[topology.getDomainCount()];
         Arrays.setAll(states, domain -> new ChildState());
         roundLimit = new TokenBucket(ROUND_BURST_COUNT, ROUND_INTERVAL_NS);
         round = ((term % Integer.MAX_VALUE) << Integer.SIZE) + random.nextInt(Integer.MAX_VALUE);
@@ -113,10 +116,15 @@ final class CounterRounds {
 
     void requestPing(int domain, long nowNs) {
         if (nowNs >= states[domain].nextPingNs) {
-            states[domain].nextPingNs = nowNs + PING_RETRY_NS;
-            states[domain].needsPing = true;
-            hasRequests = true;
+            forcePing(domain, nowNs);
         }
+    }
+
+    /** As {@link #requestPing}, however recent the previous ping is. */
+    void forcePing(int domain, long nowNs) {
+        states[domain].nextPingNs = nowNs + PING_RETRY_NS;
+        states[domain].needsPing = true;
+        hasRequests = true;
     }
 
     void sendRequests(int routeCount, long nowNs) {
@@ -148,6 +156,13 @@ final class CounterRounds {
                 .setIsSweep(isSweepRequested)
                 .setIsUrgent(state.isUrgent || state.needsPing)
                 .setPingsSwitches(state.needsPing);
+        request.clearExitPorts().clearExitCapacitiesKbps();
+        for (int link = 0; state.needsPing && !child.isRegion && link < topology.getLinkCount(); link++) {
+            int exit = topology.findExit(child.number, link);
+            if (exit >= 0) {
+                request.addExitPorts(link).addExitCapacitiesKbps(topology.getCapacityKbps(exit));
+            }
+        }
         for (Route route : state.routesByLabel.values()) {
             request.addRouteLabels(route.label);
             if (child.isRegion) {
@@ -177,7 +192,10 @@ final class CounterRounds {
         return true;
     }
 
-    /** Returns the latest time after which the domain's switches all answered two successive pings before {@code endNs}. */
+    /**
+     * Returns the latest time after which the domain's switches all answered two successive pings before {@code endNs}. Each
+     * of its queues has been empty since then.
+     */
     long findResponsiveSinceNs(int domain, long endNs) {
         List<Ping> pings = states[domain].pings;
         for (int index = pings.size() - 1; index > 0; index--) {

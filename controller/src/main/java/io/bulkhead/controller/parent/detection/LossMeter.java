@@ -33,7 +33,7 @@ final class LossMeter {
     /** Losses within this time are one burst. */
     private static final long MAX_BURST_NS = 150 * Timing.MS;
 
-    /** Longer than a queue can let a probe overtake data. */
+    /** Longer than a switch can let a probe overtake data of the same queue. */
     private static final long MIN_SILENCE_NS = 150 * Timing.MS;
 
     /** A shorter silence that follows deliveries may be a run of losses on a lossy link. */
@@ -149,6 +149,9 @@ final class LossMeter {
     /** Earlier data is no evidence that the route still delivers. */
     private long dataStartNs = Long.MIN_VALUE;
 
+    /** A packet with no probe behind it is lost after this time, whatever the {@link Timeouts} say. */
+    private long maxTimeoutNs = STALL_TIMEOUT_NS;
+
     LossMeter(int observerCount) {
         lastCounts = new long[observerCount];
         for (int toIndex = 0; toIndex < observerCount; toIndex++) {
@@ -157,6 +160,11 @@ final class LossMeter {
                 pairs.add(new Pair(fromIndex, toIndex));
             }
         }
+    }
+
+    /** Sets how long the route's links and queues may take to deliver a packet. */
+    void setMaxDelayNs(long delayNs) {
+        maxTimeoutNs = Math.max(STALL_TIMEOUT_NS, delayNs);
     }
 
     /** Discards the readings and probes. The bounds stay, so that a slow loss adds up over several measurements. */
@@ -435,7 +443,7 @@ final class LossMeter {
     /** Returns the time before which a packet must have passed upstream to be either in {@code reading} or lost. */
     private long findSettledNs(Pair pair, Reading reading, Timeouts timeouts) {
         long settledNs = Math.max(
-                reading.asOfNs() - STALL_TIMEOUT_NS,
+                reading.asOfNs() - maxTimeoutNs,
                 timeouts.findOverdueNs(pair.fromIndex, pair.toIndex, reading.asOfNs()));
         for (ProbeArrival arrival : probeArrivals) {
             if (arrival.receivedNs() < reading.asOfNs()) {

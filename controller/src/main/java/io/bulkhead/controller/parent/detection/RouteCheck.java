@@ -5,6 +5,7 @@ import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.replication.TokenBucket;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,10 +25,10 @@ final class RouteCheck {
 
     private static final long MEASUREMENT_TIMEOUT_NS = 12_000 * Timing.MS;
 
-    /** Probes share the route's meters, whose smallest burst is 27 of them. */
-    private static final int PROBE_BURST_COUNT = 15;
+    /** Probes share the route's meters. Traces and other probes need the rest of {@link QueueModel#PROBE_BURST_COUNT}. */
+    private static final int PROBE_BURST_COUNT = 20;
 
-    /** A probe has 0.5 kbit, so this gives probes a quarter of a slow route's rate. */
+    /** A probe has 0.5 kbit, so this gives probes a quarter of an idle route's rate. */
     private static final long PROBE_INTERVAL_AT_1_KBPS_NS = 2_000 * Timing.MS;
 
     private static final long MIN_PROBE_INTERVAL_NS = 50 * Timing.MS;
@@ -58,6 +59,9 @@ final class RouteCheck {
     private final Children children;
     private final CounterRounds rounds;
     private final TokenBucket probeLimit;
+
+    /** Data may need all of the route's rate, so beside it a check takes only half of the room that a hop has for probes. */
+    private final TokenBucket busyProbeLimit = new TokenBucket(PROBE_BURST_COUNT, 2 * QueueModel.PROBE_INTERVAL_NS);
 
     /** The observers that have answered since the last evaluation. */
     private final BitSet answeredObservers = new BitSet();
@@ -90,6 +94,20 @@ final class RouteCheck {
         probeLimit = new TokenBucket(
                 PROBE_BURST_COUNT,
                 Math.max(MIN_PROBE_INTERVAL_NS, PROBE_INTERVAL_AT_1_KBPS_NS / Math.max(1, route.getRateKbps())));
+    }
+
+    /** Returns the latency of a path on the route. */
+    long getLatencyNs() {
+        return route.paths.isEmpty()
+                ? 0
+                : QueueModel.getDrainedLatencyNs(route.paths.get(0).getRecord().getLatencyUs());
+    }
+
+    /** Returns how long a packet may take if queues hold a backlog. */
+    long getMaxDelayNs() {
+        long queueDelayMs =
+                route.isOverbooked() ? QueueModel.MAX_DELAY_MS : QueueModel.getMaxDelayMs(route.record.getQueueClass());
+        return getLatencyNs() + queueDelayMs * Timing.MS;
     }
 
     boolean isMeasuring() {
@@ -186,6 +204,7 @@ final class RouteCheck {
     List<Loss> evaluateReadings(LossMeter.Timeouts timeouts, RouteChecks.Listener listener) {
         answeredObservers.clear();
         hasMissingPackets = false;
+        meter.setMaxDelayNs(getMaxDelayNs());
         // A region cannot probe a route that starts outside it.
         boolean canProbe = children.findSession(route.getSourceDomain()) != null;
         List<Loss> losses = meter.findLosses(
@@ -256,10 +275,11 @@ final class RouteCheck {
         phase = Phase.PROBING;
         nextProbeNs = nowNs + getCycleNs(nowNs) * 3 / 4;
         Session source = children.findSession(route.getSourceDomain());
-        for (int count = 0; source != null && count < probeCount && probeLimit.tryAcquire(nowNs); count++) {
+        TokenBucket limit = meter.hasCountedData(route.links.length) ? busyProbeLimit : probeLimit;
+        for (int count = 0; source != null && count < probeCount && limit.tryAcquire(nowNs); count++) {
             long nonce = route.createSecretRequest(environment.getRandom());
             meter.addProbe(nonce, rounds.createTimestampNs(nowNs));
-            source.getOutbox().addProbes(route.issueProbe(nonce, nowNs));
+            source.getOutbox().addProbes(route.issueQueuedProbe(nonce, nowNs));
         }
     }
 }

@@ -5,7 +5,6 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Impairment;
-import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
@@ -16,15 +15,16 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 
 /** Runs the checks of single routes, and has the flows leave a route whose loss is proven. */
 final class RouteChecks {
-    /** Longer than an honest domain takes to notice a silent cut, or a responsive switch to forward a packet. */
+    /** Longer than an honest domain takes to notice a silent cut, or a responsive switch without a backlog to forward a packet. */
     private static final long PACKET_TIMEOUT_NS = 300 * Timing.MS;
 
-    /** The same across a region, or a domain without a session, whose switches cannot be pinged. */
+    /** The same across a region, which looks for the fault itself first, or a domain without a session. */
     private static final long UNPINGED_PACKET_TIMEOUT_NS = 450 * Timing.MS;
 
     /**
@@ -238,23 +238,24 @@ final class RouteChecks {
         }
     }
 
-    /** A stalled switch still has its packets, so a timeout runs only once the span's switches have answered pings. */
+    /** A stalled switch or a queue still has its packets, so a timeout runs only once the span's children have answered pings. */
     private long findOverdueNs(RouteCheck check, int fromIndex, int toIndex, long endNs, long nowNs) {
         long overdueNs = endNs - PACKET_TIMEOUT_NS;
         for (int index = fromIndex; index < toIndex; index++) {
             Child child = children.getChild(check.route.domains[index]);
             if (child.isRegion || child.getSession() == null) {
                 overdueNs = Math.min(overdueNs, endNs - UNPINGED_PACKET_TIMEOUT_NS);
-            } else {
+            }
+            if (child.number == topology.getOutsideDomain()) {
+                overdueNs = CounterRounds.NEVER_NS;
+            } else if (child.getSession() != null) {
                 if (!check.meter.hasProbeArrivedSince(nowNs - PACKET_TIMEOUT_NS)) {
                     rounds.requestPing(child.number, nowNs);
                 }
                 overdueNs = Math.min(overdueNs, rounds.findResponsiveSinceNs(child.number, endNs));
             }
         }
-        List<Path> paths = check.route.paths;
-        long latencyNs = paths.isEmpty() ? 0 : 1_000L * paths.get(0).getRecord().getLatencyUs();
-        return Math.min(overdueNs, endNs - PACKET_TIMEOUT_NS - latencyNs);
+        return Math.min(overdueNs, endNs - PACKET_TIMEOUT_NS - check.getLatencyNs());
     }
 
     private void queueFindings(RouteCheck check, List<Loss> losses, Listener listener) {
@@ -336,7 +337,11 @@ final class RouteChecks {
         }
         long silenceMs = (loss.endNs() - loss.startNs()) / Timing.MS;
         long minLossMs = SHUTTING_LOSS_MS * (lossy.deliversSomePackets ? LOSSY_SHUTTING_FACTOR : 1);
-        if (silenceMs >= MIN_SHUTTING_SILENCE_MS && loss.lostCount() >= minLossMs / silenceMs) {
+        // A domain without a session cannot tell of a backlog, so its short timeout only moves flows.
+        boolean hasUnpingedDomain =
+                Arrays.stream(route.domains, loss.fromIndex(), loss.toIndex()).anyMatch(this::cannotReportCuts);
+        long minSilenceMs = MIN_SHUTTING_SILENCE_MS + (hasUnpingedDomain ? check.getMaxDelayNs() / Timing.MS : 0);
+        if (silenceMs >= minSilenceMs && loss.lostCount() >= minLossMs / silenceMs) {
             failures.failLossyRoute(route, loss.fromIndex(), loss.toIndex(), nowNs);
         }
     }

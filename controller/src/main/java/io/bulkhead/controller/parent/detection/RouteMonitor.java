@@ -90,8 +90,7 @@ public final class RouteMonitor implements RouteTable.Listener {
         this.routes = routes;
         this.trust = trust;
         long nowNs = environment.getTimeNs();
-        rounds = new CounterRounds(
-                children, topology.getDomainCount(), environment.getLog().getTerm(), environment.getRandom());
+        rounds = new CounterRounds(topology, children, environment.getLog().getTerm(), environment.getRandom());
         exitUnavailableTimesNs = new long[topology.getDirectedLinkCount()];
         Arrays.fill(exitUnavailableTimesNs, CounterRounds.NEVER_NS);
         analysis = new CounterAnalysis(topology);
@@ -202,6 +201,9 @@ public final class RouteMonitor implements RouteTable.Listener {
                 route.raiseProbeCount(request.getProbeCounts(index), environment.getTimeNs());
                 rounds.requestCounters(route, request.getIsUrgent());
             }
+        }
+        if (request.getPingsSwitches()) {
+            children.getAll().forEach(child -> rounds.forcePing(child.number, environment.getTimeNs()));
         }
         return rounds.getNextRound();
     }

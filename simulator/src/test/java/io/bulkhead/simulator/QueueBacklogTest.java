@@ -1,0 +1,81 @@
+package io.bulkhead.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.Wire;
+import io.bulkhead.simulator.runtime.Conditions;
+import io.bulkhead.softswitch.pipeline.Frame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A flow of priority 0 from a to e waits in a queue, while one of priority 7 keeps the link busy. */
+class QueueBacklogTest {
+    private static final String CHAIN = "200/1000 a b c e";
+    private static final Map<String, String> REGIONS = Map.of("a", "west", "b", "middle", "c", "middle", "e", "east");
+    private static final long BULK_ADDRESS_SUFFIX = 3;
+
+    private static boolean isBulk(Frame frame) {
+        byte[] bytes = frame.toByteArray();
+        return bytes[4] == 1 && bytes[5] == BULK_ADDRESS_SUFFIX;
+    }
+
+    private static void startExpeditedTraffic(ChainFixture fixture, FlowSpec flow, int durationMs) {
+        for (int timeMs = 0; timeMs < durationMs; timeMs++) {
+            fixture.scheduler.schedule(
+                    timeMs * ChainFixture.MS,
+                    () -> fixture.fabric.sendPacket(FlowKey.of(flow), (wires, outcome) -> {}));
+        }
+    }
+
+    private static FlowSpec putExpeditedFlow(ChainFixture fixture, String source, String destination) {
+        return fixture.putFlow(
+                fixture.createFlow(source, destination).setPriority(7).setBandwidthKbps(700), 500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a,b,false", "b,c,false", "c,e,false", "a,b,true", "b,c,true", "c,e,true"})
+    void backlogIsNoLoss(String sender, String receiver, boolean hasRegions) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, hasRegions ? REGIONS : Map.of(), CHAIN);
+        FlowSpec flow = fixture.startFlow("a", "e");
+        FlowSpec expedited = putExpeditedFlow(fixture, sender, receiver);
+        Wire congested = fixture.getWire(sender + "-" + receiver);
+        fixture.runForMs(2_000);
+
+        for (int burst = 0; burst < 3; burst++) {
+            List<byte[]> queuedFrames = new ArrayList<>();
+            fixture.fabric.setFrameFilter((wire, frame) ->
+                    !(wire.equals(congested) && isBulk(frame) && queuedFrames.add(frame.toByteArray())));
+            startExpeditedTraffic(fixture, expedited, 2_900);
+            fixture.runForMs(2_900);
+            assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.OK);
+            assertThat(queuedFrames).hasSizeGreaterThan(100);
+
+            fixture.dropPackets(false, wire -> false);
+            queuedFrames.forEach(frame -> fixture.fabric.injectFrame(congested, frame));
+            fixture.runForMs(3_000);
+        }
+
+        assertThat(fixture.getParentMetric("bulkhead_lossy_routes_total")).isZero();
+        assertThat(fixture.getParentMetric("bulkhead_domains_suspect")).isZero();
+    }
+
+    @Test
+    void busyLinkHidesTotalLossOnlyForTheLongestQueueDelay() {
+        ChainFixture fixture = new ChainFixture(CHAIN);
+        FlowSpec flow = fixture.startFlow("a", "e");
+        startExpeditedTraffic(fixture, putExpeditedFlow(fixture, "b", "c"), 10_000);
+        fixture.runForMs(2_000);
+
+        Wire congested = fixture.getWire("b-c");
+        fixture.fabric.setFrameFilter((wire, frame) -> !(wire.equals(congested) && isBulk(frame)));
+
+        assertThat(fixture.measureMsUntil(() -> !fixture.isForwarding(flow))).isBetween(3_000L, 4_500L);
+    }
+}
