@@ -15,7 +15,8 @@ file and unknown to the parent. A gateway passes the parent's latest revision wi
 The overview applies a decision that the region has not reported yet.
 
 A child lists its decisions in its Hello, and the parent adopts those that concern only that child. This covers the drains and quarantines of release
-0.3.0, and a restored parent. A liar can thus store at most 1 MiB, and no revision from the future.
+0.3.0, and a restored parent. A region that adopts one after its own Hello opens a new session; the first version did not, and a model-made tester lost such a drain. The same tester found that
+a region ignored the drain of a link that was out of its inventory. A liar can thus store at most 1 MiB, and no revision from the future.
 
 **Rejected.** An alarm that asks the operator to repeat the drains, which recovers nothing. A new key file, which would need an upgrade step, and would
 be no stronger than the 64-bit key that already hides the legs.

@@ -5,12 +5,18 @@ import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import io.bulkhead.controller.domain.DomainTable;
+import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.GetOverview;
 import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.OperationCommand;
+import io.bulkhead.protocol.OperationQuery;
+import io.bulkhead.protocol.RegionDrain;
 import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.simulator.OperationsClient.Target;
@@ -70,6 +76,44 @@ class LostDecisionsTest {
         loseDisks(simulation, groupIds, false);
 
         assertThat(isNewFlowRoutedThroughB(simulation)).isFalse();
+    }
+
+    /** Release 0.3.0 stored the same drains and quarantines, and no decisions. */
+    @ParameterizedTest
+    @CsvSource({"switch, b middle", "domain, middle", "quarantine, middle"})
+    void decisionOfAnEarlierReleaseSurvivesLostDisks(String kind, String groupIds) {
+        Simulation simulation = startSimulation(REGION);
+        setBarred(simulation, kind, true);
+        for (Group group : simulation.cluster().getGroups()) {
+            group.injectFault(Group.Fault.KILL, (group.getId().equals("b") ? 6 : 1) * SECOND_NS, true);
+            group.clearTable(
+                    simulation.cluster().getParentInventories().containsKey(group.getId())
+                            ? LogBatch.DECISION_TABLE
+                            : DomainTable.DOMAIN_TABLE_DECISIONS_VALUE);
+        }
+        scheduler.runFor(12 * SECOND_NS);
+        loseDisks(simulation, groupIds, false);
+
+        assertThat(isNewFlowRoutedThroughB(simulation)).isFalse();
+    }
+
+    @Test
+    void regionKeepsTheDrainOfALinkThatIsOutOfItsInventory() {
+        Simulation simulation = startSimulation(REGION);
+        OperationsClient client = new OperationsClient(simulation);
+        Target removed = new Target(Element.Kind.LINK, "removed-link", null);
+        client.askParent(GatewayMessage.newBuilder()
+                .setCommand(OperationCommand.newBuilder()
+                        .setSetRegionDrain(RegionDrain.newBuilder()
+                                .setRegion("middle")
+                                .setChange(OperationsClient.createChange(removed, true)))));
+        loseDisks(simulation, "middle", false);
+
+        assertThat(client.sendQuery(OperationQuery.newBuilder().setListDrains(true))
+                        .getDrains()
+                        .getDrainsList())
+                .map(Drain::getElement)
+                .containsExactly(removed.toElement());
     }
 
     @Test

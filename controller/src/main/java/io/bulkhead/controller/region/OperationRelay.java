@@ -8,7 +8,6 @@ import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Decision;
 import io.bulkhead.protocol.DrainedLegs;
-import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
@@ -55,10 +54,6 @@ final class OperationRelay {
         } else {
             quarantines.applyDecision(decision);
         }
-    }
-
-    void addDecisions(Hello.Builder hello) {
-        hello.addAllDecisions(decisions.listDecisions());
     }
 
     /** {@code isSessionOpen} tells whether the session of {@code commands} still is, since request IDs are not unique across them. */

@@ -50,6 +50,7 @@ public final class Region implements Uplink.Child {
     private static final int REPORT_BURST_COUNT = 200;
 
     private final RegionContext context;
+    private final DecisionLog decisions;
 
     private final UpwardReport report = new UpwardReport();
     private final RegionLegs legs = new RegionLegs();
@@ -84,6 +85,7 @@ public final class Region implements Uplink.Child {
             ReportHandler childReports) {
 
         this.context = context;
+        this.decisions = decisions;
         holds = new RegionHolds(context, legs);
         CulpritSets culpritSets = new CulpritSets();
         PinnedRegionLegs pinnedLegs = new PinnedRegionLegs(context, store);
@@ -130,6 +132,9 @@ public final class Region implements Uplink.Child {
         if (recovery.takeNewUnknownFlow()
                 || (recovery.isReadAwaited() && recovery.countUnread() < unreadCountAtHello)) {
             uplink.closeOpenSession("the region has read a child that the parent awaits");
+        }
+        if (decisions.takeNewAdoption()) {
+            uplink.closeOpenSession("the region has adopted decisions that the parent may lack");
         }
         ParentSession session = uplink.findOpenSession();
         while (session != null && !session.getQueuedCommands().isEmpty()) {
@@ -241,7 +246,7 @@ public final class Region implements Uplink.Child {
         flows.addStatuses(hello);
         relay.addPorts();
         advertiser.addAll(nowNs);
-        operationRelay.addDecisions(hello);
+        hello.addAllDecisions(decisions.listDecisions());
         operationRelay.addDrainedLegs(true, nowNs);
         findingRelay.addFindings(true, nowNs);
         hello.setReport(report.takeReport());

@@ -138,6 +138,11 @@ public final class Group {
         return leader == null ? Stream.empty() : Stream.of(leader.host);
     }
 
+    /** Makes the store that of a release without {@code table}. The group must have no leader. */
+    public void clearTable(int table) {
+        store.clearTable(table);
+    }
+
     public void saveBackup() {
         backup = store.copyDisk();
     }

@@ -58,6 +58,10 @@ public final class ReplicatedStore {
         return copy;
     }
 
+    public void clearTable(int table) {
+        tables.remove(table);
+    }
+
     public void raiseTermForRestore() {
         lastTerm += LeaderLog.RESTORE_TERM_INCREMENT;
     }

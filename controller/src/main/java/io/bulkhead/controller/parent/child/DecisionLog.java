@@ -2,7 +2,9 @@ package io.bulkhead.controller.parent.child;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.state.Counters;
@@ -45,6 +47,11 @@ public final class DecisionLog {
 
     /** By subject key, including uncommitted decisions. */
     private final Map<Long, Long> loggedRevisions = new HashMap<>();
+
+    /** By child number: how many of its Hellos have added a decision. */
+    private final Multiset<Integer> adoptionCounts = HashMultiset.create();
+
+    private boolean hasNewAdoption;
 
     public DecisionLog(ParentContext context, StoreContents store) {
         environment = context.environment();
@@ -119,6 +126,7 @@ public final class DecisionLog {
                 .sum();
         // A revision from the future would override the operator's next decisions.
         long maxRevision = Counters.getMaxRevision(environment.getWallTimeMs() + MAX_CLOCK_ERROR_MS);
+        boolean isAdopted = false;
         for (Decision claimed : reported) {
             Decision.Builder builder = claimed.toBuilder();
             if (claimed.hasRegionDrain()) {
@@ -137,8 +145,20 @@ public final class DecisionLog {
                     && writeIfNewer(decision)) {
                 decisions.put(computeKey(decision), decision);
                 byteCount = newByteCount;
+                isAdopted = true;
             }
         }
+        // An honest child adds some once for itself and once for each domain in it. A liar could do so in every Hello.
+        hasNewAdoption |= isAdopted
+                && adoptionCounts.add(child.number, 1)
+                        <= topology.getDomain(child.number).getMemberDomainsCount();
+    }
+
+    /** Returns whether a child has added decisions since the last call, which a region must pass on in a new Hello. */
+    public boolean takeNewAdoption() {
+        boolean result = hasNewAdoption;
+        hasNewAdoption = false;
+        return result;
     }
 
     private static long getSize(Decision decision) {

@@ -105,6 +105,12 @@ public final class Operations {
         expander = new PathExpander(topology, children, regionQueries);
         if (isRegion()) {
             drains.getDrains().getDrainsList().forEach(this::migrateDrain);
+            // The inventory may have gained the element of a decision since it arrived.
+            decisions.listDecisions().stream()
+                    .map(decision -> decision.getRegionDrain().getChange())
+                    .filter(change -> change.getDrained()
+                            && drains.findDrain(change.getDrain().getElement()) == null)
+                    .forEach(this::applyRegionDrain);
         }
     }
 
@@ -179,9 +185,9 @@ public final class Operations {
                 .build();
     }
 
-    /** Only in a region. Ignores an element of an inner region. */
+    /** Only in a region. An element that its inventory lacks may return, unless it may be in an inner region. */
     public void applyRegionDrain(SetDrain change) {
-        if (drains.checkChange(change).getCode() != Outcome.Code.NOT_FOUND) {
+        if (!topology.hasRegions() || drains.checkChange(change).getCode() != Outcome.Code.NOT_FOUND) {
             drains.applyChange(change);
             onDrainsChanged();
         }

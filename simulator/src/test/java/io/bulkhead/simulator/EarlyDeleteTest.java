@@ -1,0 +1,41 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Conditions;
+import io.bulkhead.simulator.runtime.Host;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A delete stays pending while its ingress switch still forwards the flow. */
+class EarlyDeleteTest {
+    @ParameterizedTest
+    @CsvSource({"a, false, true", "b, true, true", "c, false, true", "a, true, false", "c, false, false"})
+    void regionWithLostDisksAwaitsTheDisconnectedIngress(
+            String destination, boolean hasOldDisks, boolean isDeleteFirst) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("a", "west", "b", "west"), "200 a b c");
+        Group region = fixture.cluster.getGroup("west");
+        region.saveBackup();
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", destination), 2_000);
+        Host ingress = fixture.fabric.getEndpointSwitch(flow.getSource()).getHost();
+        ingress.setIsolated(true);
+        if (isDeleteFirst) {
+            fixture.deleteFlow(flow, 8_000);
+        }
+        region.loseDisks(hasOldDisks, SECOND_NS);
+        fixture.deleteFlow(flow, 10_000);
+        region.injectFault(Group.Fault.KILL, SECOND_NS, true);
+        fixture.runForMs(5_000);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.PENDING);
+
+        ingress.setIsolated(false);
+        fixture.runForMs(10_000);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.DELETED);
+        assertThat(fixture.isForwarding(flow)).isFalse();
+    }
+}
