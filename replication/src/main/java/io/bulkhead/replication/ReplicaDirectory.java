@@ -24,8 +24,7 @@ final class ReplicaDirectory implements Closeable {
     static final String FORCE_RECOVERY_MARKER = "force-recovery";
     static final String RECOVERING_MARKER = "recovering";
     static final String RESTORED_MARKER = "restored";
-
-    private static final String DAMAGED_MARKER = "damaged";
+    static final String DAMAGED_MARKER = "damaged";
 
     /** Raise it whenever an older release would misread the files, or the controller's records in them. */
     private static final int FORMAT_VERSION = 2;

@@ -45,6 +45,9 @@ public final class ReplicaStorage {
         if (!Files.exists(directory.resolve(ReplicaDirectory.IDENTITY_FILE))) {
             throw new IOException("directory " + directory + " does not belong to a replica");
         }
+        if (Files.exists(directory.resolve(ReplicaDirectory.DAMAGED_MARKER))) {
+            throw new IOException("the store in directory " + directory + " is damaged, and not yet repaired");
+        }
         if (Files.exists(backupFile)) {
             throw new IOException("backup file " + backupFile + " already exists");
         }

@@ -3,6 +3,7 @@ package io.bulkhead.replication;
 import static io.bulkhead.replication.TestGroup.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bulkhead.replication.ReplicaStatus.Role;
 import java.io.IOException;
@@ -154,6 +155,8 @@ class RecoveryTest extends GroupFixture {
 
         assertStaysLeaderless();
         assertThat(group.get(0).getDirectory().resolve("corrupt")).isNotEmptyDirectory();
+        assertThatThrownBy(() -> ReplicaStorage.backUp(group.get(0).getDirectory(), directory.resolve("backup")))
+                .hasMessageContaining("is damaged");
     }
 
     @Test
