@@ -15,6 +15,6 @@ overflows it.
 series: whichever is refilled last passes its burst through the other, full one.
 
 **Cost.** Two small requests for each modification; a batch of more than 16 skips them for a meter's first four. A flooding sender gains about three bursts before it
-repays them. A new leader forgets the excess.
+repays them: in the tester's case, a 1 Mbit/s link with 70% reserved for the flood, the local flow lost nothing, but waited up to 5 s (1.8 s without changes). A new leader forgets the excess.
 
 **Test.** `MeterChangeTest`.
