@@ -39,4 +39,12 @@ public final class QueueClasses {
             default -> 0;
         };
     }
+
+    public static int toHighestPriority(int queueClass) {
+        return switch (queueClass) {
+            case EXPEDITED -> FlowSpecs.MAX_PRIORITY;
+            case STANDARD -> MIN_EXPEDITED_PRIORITY - 1;
+            default -> MIN_STANDARD_PRIORITY - 1;
+        };
+    }
 }

@@ -49,12 +49,15 @@ public final class BoundaryFilter {
         sharedSrlgs = new IntOpenHashSet(boundary.getSharedSrlgsList());
     }
 
-    public static ChildBoundary createBoundary(ParentInventory inventory, int childNumber) {
+    public static ChildBoundary createBoundary(BoundaryTopology topology, int childNumber) {
+        ParentInventory inventory = topology.getInventory();
         ChildBoundary.Builder boundary = ChildBoundary.newBuilder();
         for (BoundaryLink link : inventory.getBoundaryLinksList()) {
             boolean isAtA = link.getDomainA() == childNumber;
             if (isAtA || link.getDomainB() == childNumber) {
-                ChildBoundary.Port.Builder port = boundary.addPortsBuilder().setNumber(link.getNumber());
+                ChildBoundary.Port.Builder port = boundary.addPortsBuilder()
+                        .setNumber(link.getNumber())
+                        .setCapacityKbps(topology.getCapacityKbps(2 * link.getNumber()));
                 if (isAtA ? link.hasSiteA() : link.hasSiteB()) {
                     port.setSite(isAtA ? link.getSiteA() : link.getSiteB());
                 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cut leaves too little capacity, which goes to the highest priority and then to the narrowest flows. */
@@ -54,6 +55,18 @@ class RepairOrderTest {
         installFlow(4, "a0", "a1", DETOUR_KBPS, 0);
 
         assertThat(cutAndListInstalled(4)).containsExactly(2, 3);
+    }
+
+    /** The detour fits two of the three flows. The parent's flows start in the domain, or cross it. */
+    @ParameterizedTest
+    @CsvSource({"a0, 0, 1, 3", "s0, 0, 1, 3", "a0, 4, 1, 2", "s0, 4, 1, 2"})
+    void localRepairTakesItsTurnAmongThoseOfTheParent(String source, int localPriority, int first, int second) {
+        startDetourNetwork();
+        installFlow(1, source, "e0", DETOUR_KBPS / 2, 7);
+        installFlow(2, "a0", "a1", DETOUR_KBPS / 2, localPriority);
+        installFlow(3, source, "e0", DETOUR_KBPS / 2, 2);
+
+        assertThat(cutAndListInstalled(3)).containsExactly(first, second);
     }
 
     /** Domain a has a direct link and a narrow detour between its two switches. They lead to s and to e. */

@@ -2,9 +2,11 @@ package io.bulkhead.controller.domain;
 
 import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.controller.uplink.ParentSession.PendingCommands;
+import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.IngressPath;
 import io.bulkhead.protocol.Inspection;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
@@ -24,6 +26,7 @@ final class CommandProcessor {
     private final HopTable hops;
     private final IngressTable flows;
     private final IngressUpdater updater;
+    private final LocalRouter localRouter;
     private final PlanTable plans;
     private final Measurements measurements;
 
@@ -31,7 +34,13 @@ final class CommandProcessor {
     private int reserveIndex = -1;
 
     CommandProcessor(
-            DomainContext context, HopTable hops, IngressTable flows, IngressUpdater updater, PlanTable plans) {
+            DomainContext context,
+            HopTable hops,
+            IngressTable flows,
+            IngressUpdater updater,
+            LocalRouter localRouter,
+            PlanTable plans) {
+        this.localRouter = localRouter;
         this.plans = plans;
         this.context = context;
         this.hops = hops;
@@ -93,12 +102,18 @@ final class CommandProcessor {
             flows.removeFlow(commands.getRemovedFlows(index));
         }
         for (Hop hop : commands.getHopsList()) {
+            if (hop.getRateKbps() > 0) {
+                failIfStale(hop.getRouteLabel(), nowNs);
+            }
             hops.applyHop(hop, nowNs);
         }
         if (commands.hasUnreadKbps()) {
             unreadSwitches.reserveCapacity(commands.getUnreadKbps());
         }
         for (Ingress ingress : commands.getIngressesList()) {
+            for (IngressPath path : ingress.getPathsList()) {
+                failIfStale(path.getRouteLabel(), nowNs);
+            }
             updater.applyIngress(ingress);
         }
         for (PlanCommand command : commands.getPlansList()) {
@@ -109,11 +124,23 @@ final class CommandProcessor {
         }
     }
 
+    /** The parent may have issued a stale path's label again, for a route that its packets must not follow. */
+    private void failIfStale(int routeLabel, long nowNs) {
+        if (routeLabel != DataPlane.NO_LABEL
+                && context.interior.portLoads.isStaleLabel(routeLabel)
+                && !context.routes.hasRoute(routeLabel)) {
+            context.routes.failRoute(routeLabel, nowNs);
+        }
+    }
+
     private void answerInspection(Inspection inspection) {
         context.reports.addInspectionReply(new LegInspector(context, flows).createReply(inspection));
     }
 
     private void answerReserve(Reserve reserve) {
+        if (reserve.hasRepairRank()) {
+            localRouter.routeYieldingFlows(reserve.getRepairRank());
+        }
         IngressFlow flow = startsAtEndpoint(reserve.getRequest()) ? flows.findFlow(reserve.getFlowKey()) : null;
         IngressFlow reverse =
                 reserve.getRequest().getBidirectional() ? flows.findFlow(reserve.getReverseFlowKey()) : null;

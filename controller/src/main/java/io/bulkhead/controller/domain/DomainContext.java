@@ -16,6 +16,7 @@ final class DomainContext {
     final UpdatePipeline pipeline;
     final ReportBuffer reports = new ReportBuffer();
     final ConditionTable conditions;
+    final DisplacedTraffic displacedTraffic = new DisplacedTraffic();
     final Neighbours neighbours;
     final LegTable legs;
     final SwitchResources switchResources;

@@ -56,7 +56,7 @@ public final class DomainController implements Controller {
         PlanActivator activator = new PlanActivator(context, hops, flows, resources, updater);
         plans = new PlanTable(context, hops, flows, resources, activator);
         parent = new ParentClient(
-                context, hops, flows, new CommandProcessor(context, hops, flows, updater, plans), plans);
+                context, hops, flows, new CommandProcessor(context, hops, flows, updater, localRouter, plans), plans);
         cleanedAtNs = environment.getTimeNs();
 
         notifiedAtNs = cleanedAtNs;
@@ -118,7 +118,7 @@ public final class DomainController implements Controller {
             parent.sendReport(nowNs, false);
         }
         if (!plans.isActivationExpected(nowNs)) {
-            localRouter.routeFlows(nowNs, context.settings.maxLocalSearchesPerStep());
+            localRouter.routeFlows(parent.isSessionOpen(), nowNs, context.settings.maxLocalSearchesPerStep());
         }
         boolean hasCommands = parent.processInput(nowNs);
         if (nowNs - shortagesCheckedNs >= SHORTAGE_CHECK_INTERVAL_NS) {

@@ -134,7 +134,9 @@ final class HopActivation {
                 && pipeline.isConfirmed(installed.loggedBatch)
                 && !legs.hasRejectedSegment(installed)
                 && interior.router.isUsable(leg)
-                && (!leg.hasExitPort() || interior.network.isPortUsable(leg.getExitPort()));
+                && (!leg.hasExitPort()
+                        || (interior.network.isPortUsable(leg.getExitPort())
+                                && !interior.portLoads.hasStalePaths(leg.getExitPort())));
     }
 
     /** Applies the needed decreases to the table, and returns the record of those and of the increases. */

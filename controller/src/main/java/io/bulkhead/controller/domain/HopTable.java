@@ -74,6 +74,7 @@ final class HopTable {
     private final SwitchGenerations generations;
     private final SwitchAdmission admission;
     private final RouteTable routes;
+    private final DisplacedTraffic displacedTraffic;
     private final ReportBuffer reports;
     private final Long2ObjectMap<InstalledHop> hops = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -97,6 +98,7 @@ final class HopTable {
         generations = context.generations;
         admission = context.admission;
         routes = context.routes;
+        displacedTraffic = context.displacedTraffic;
         reports = context.reports;
     }
 
@@ -385,9 +387,12 @@ final class HopTable {
             reports.addUnconfirmedRoute(installed.route.label);
             // A hop that has not lingered was shut without the word of its sources, which may still send.
             if (installed.removedKbps > 1) {
-                interior.addStalePath(installed.getLeg(), installed.removedKbps);
+                interior.addStalePath(installed.getLeg(), installed.removedKbps, installed.route.label);
                 interior.network.runWhenSettled(
-                        entrySwitch, false, () -> interior.removeStalePath(installed.getLeg(), installed.removedKbps));
+                        entrySwitch,
+                        false,
+                        () -> interior.removeStalePath(
+                                installed.getLeg(), installed.removedKbps, installed.route.label));
             }
         }
         interior.network.runWhenSettled(entrySwitch, false, () -> legs.release(installed.installedLeg));
@@ -463,6 +468,10 @@ final class HopTable {
         for (InstalledHop installed : hops.values()) {
             boolean isBroken = installed.installedLeg.isBroken || interior.network.isPortDown(installed.entryPort);
             if (isBroken && !installed.route.isFailed()) {
+                displacedTraffic.addBandwidth(
+                        QueueClasses.toHighestPriority(installed.hop.getQueueClass()),
+                        installed.getReservedKbps(),
+                        nowNs);
                 routes.failRepairableRoute(installed.route, nowNs);
             }
         }

@@ -29,6 +29,7 @@ final class Interior {
     final InteriorGraph graph;
     final InteriorRouter router;
     final NetworkState network;
+    final PortLoads portLoads;
 
     /** By directed link: the port of the switch that it leaves. */
     private final int[] linkPorts;
@@ -54,6 +55,7 @@ final class Interior {
         router = new InteriorRouter(graph);
         unimpairedRouter = new InteriorRouter(graph, router);
         network = new NetworkState(inventory, graph.getLinkCount(), settings.connectTimeoutNs());
+        portLoads = new PortLoads(inventory, network);
         linkPorts = new int[2 * graph.getLinkCount()];
         for (InteriorLink link : inventory.getLinksList()) {
             linkPorts[2 * link.getNumber()] = link.getPortA();
@@ -202,38 +204,33 @@ final class Interior {
     void reserve(Leg leg, long bandwidthKbps) {
         router.getLedger().reserve(leg, bandwidthKbps);
         reservedKbps += bandwidthKbps * leg.getLinkCount();
+        portLoads.changeLoad(leg, bandwidthKbps);
     }
 
     void release(Leg leg, long bandwidthKbps) {
         router.getLedger().release(leg, bandwidthKbps);
         reservedKbps -= bandwidthKbps * leg.getLinkCount();
+        portLoads.changeLoad(leg, -bandwidthKbps);
         releaseCount++;
     }
 
-    /**
-     * Counts a path that a silent switch may still use. The parent has freed its route, so its exit port takes no new
-     * path meanwhile.
-     */
-    void addStalePath(Leg leg, long bandwidthKbps) {
+    /** Counts a path that a silent switch may still use. */
+    void addStalePath(Leg leg, long bandwidthKbps, int routeLabel) {
         stalePathCount++;
         reserve(leg, bandwidthKbps);
-        if (leg.hasExitPort()) {
-            network.changeStaleCount(leg.getExitPort(), 1);
-        }
+        portLoads.addStalePath(leg, routeLabel);
     }
 
-    void removeStalePath(Leg leg, long bandwidthKbps) {
+    void removeStalePath(Leg leg, long bandwidthKbps, int routeLabel) {
         stalePathCount--;
         release(leg, bandwidthKbps);
-        if (leg.hasExitPort()) {
-            network.changeStaleCount(leg.getExitPort(), -1);
-        }
+        portLoads.removeStalePath(leg, routeLabel);
     }
 
     /** Returns whether a reservation on {@code leg} may have been admitted into capacity that a stale path uses. */
     boolean conflictsWithStalePaths(Leg leg, List<Reservation> credits) {
         return stalePathCount > 0
-                && (!hasCapacity(leg, 0, credits) || (leg.hasExitPort() && network.hasStalePaths(leg.getExitPort())));
+                && (!hasCapacity(leg, 0, credits) || (leg.hasExitPort() && network.isPortClosed(leg.getExitPort())));
     }
 
     /** Returns the sum of the reservations on all directed links. */

@@ -5,6 +5,7 @@ import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.LocalPlacement;
+import io.bulkhead.routing.RepairRanks;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class LocalRouter {
     private final IngressTable flows;
     private final IngressUpdater updater;
     private final RoutingQueue queue;
+    private final DisplacedTraffic displacedTraffic;
     private final long capacityRetryIntervalNs;
     private long releaseCountAtRetry;
     private long nextCapacityRetryAtNs;
@@ -32,12 +34,13 @@ final class LocalRouter {
         this.flows = flows;
         this.updater = updater;
         this.queue = queue;
+        displacedTraffic = context.displacedTraffic;
         capacityRetryIntervalNs = context.settings.capacityRetryIntervalNs();
         nextCapacityRetryAtNs = context.environment.getTimeNs();
     }
 
     /** Routes at most {@code limit} flows. */
-    void routeFlows(long nowNs, int limit) {
+    void routeFlows(boolean hasSession, long nowNs, int limit) {
         if (!interior.network.isSynchronized()) {
             return;
         }
@@ -46,8 +49,25 @@ final class LocalRouter {
             nextCapacityRetryAtNs = nowNs + capacityRetryIntervalNs;
             queue.retryCapacityLimitedFlows();
         }
+        displacedTraffic.clearIfExpired(nowNs);
+        if (!hasSession) {
+            displacedTraffic.clearMoreUrgent(RepairRanks.COUNT);
+        }
+        queue.resumeYieldingFlows(rank -> displacedTraffic.sumMoreUrgent(rank) == 0);
+        routeQueuedFlows(RepairRanks.COUNT, limit);
+    }
+
+    /** Routes the flows that have waited for the parent, and precede its repair of {@code parentRank}. */
+    void routeYieldingFlows(int parentRank) {
+        displacedTraffic.clearMoreUrgent(parentRank);
+        if (queue.resumeYieldingFlows(rank -> rank <= parentRank)) {
+            routeQueuedFlows(parentRank, Integer.MAX_VALUE);
+        }
+    }
+
+    private void routeQueuedFlows(int maxRank, int limit) {
         for (int count = 0; count < limit; count++) {
-            IngressFlow flow = queue.pollFlow();
+            IngressFlow flow = queue.pollFlow(maxRank);
             if (flow == null) {
                 return;
             }
@@ -68,7 +88,11 @@ final class LocalRouter {
         Refusal refusal = placement.refusal();
         // A disconnected flow takes a single path too; its next search finds the refusal that goes with it.
         if (refusal == null || (flow.isDisconnected() && !placement.legs().isEmpty())) {
-            updater.stageLocalPaths(flow, placement.legs());
+            if (mustYield(flow, placement.legs())) {
+                queue.addYieldingFlow(flow);
+            } else {
+                updater.stageLocalPaths(flow, placement.legs());
+            }
             return;
         }
         queue.addRefusedFlow(flow, placement.capacityLimited());
@@ -76,6 +100,14 @@ final class LocalRouter {
             flow.refusal = refusal;
             flows.markDirty(flow);
         }
+    }
+
+    /** Returns whether {@code legs} might take the capacity that a more urgent repair of the parent needs. */
+    private boolean mustYield(IngressFlow flow, List<Leg> legs) {
+        long urgentKbps = displacedTraffic.sumMoreUrgent(RoutingQueue.computeRank(flow));
+        long neededKbps = urgentKbps + flow.getSpec().getBandwidthKbps();
+        return urgentKbps > 0
+                && !legs.stream().allMatch(leg -> interior.hasCapacity(leg, neededKbps, flow.getReservations()));
     }
 
     private LocalPlacement findPlacement(IngressFlow flow) {

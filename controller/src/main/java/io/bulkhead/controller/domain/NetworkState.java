@@ -96,7 +96,9 @@ final class NetworkState {
         final ArrayList<LinkEnd> ends = new ArrayList<>(2);
         final Damper damper = new Damper();
         int interiorNumber = -1;
-        int stalePathCount;
+        /** See {@link PortLoads}. */
+        boolean isClosed;
+
         int outageCount;
 
         @Nullable
@@ -116,7 +118,7 @@ final class NetworkState {
         }
 
         boolean isUsable() {
-            return isReportedUp() && !damper.isDown() && stalePathCount == 0 && !isAwaitingToken;
+            return isReportedUp() && !damper.isDown() && !isClosed && !isAwaitingToken;
         }
 
         boolean isReportedUp() {
@@ -409,10 +411,10 @@ final class NetworkState {
         }
     }
 
-    /** Counts the paths that may still leave by a boundary port without a reservation. Any makes it unusable. */
-    void changeStaleCount(int portNumber, int change) {
-        get(ports, portNumber).stalePathCount += change;
-        isChanged = true;
+    void setPortClosed(int portNumber, boolean isClosed) {
+        Link link = get(ports, portNumber);
+        isChanged |= link.isClosed != isClosed;
+        link.isClosed = isClosed;
     }
 
     /** Makes the next {@link #update} return true. */
@@ -434,8 +436,8 @@ final class NetworkState {
         return Objects.requireNonNull(links[linkNumber]).id;
     }
 
-    boolean hasStalePaths(int portNumber) {
-        return get(ports, portNumber).stalePathCount > 0;
+    boolean isPortClosed(int portNumber) {
+        return get(ports, portNumber).isClosed;
     }
 
     /** Returns whether every switch has connected to this leader or timed out. */

@@ -10,6 +10,7 @@ import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.UplinkRecord;
+import io.bulkhead.protocol.Welcome;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.TokenBucket;
 import java.util.Objects;
@@ -75,6 +76,11 @@ final class ParentClient implements Uplink.Child {
         context.holds.releaseAll();
         context.conditions.onSessionEnded();
         plans.closeAllPlans();
+    }
+
+    @Override
+    public void onWelcome(Welcome welcome) {
+        context.interior.portLoads.setCapacities(welcome.getBoundary());
     }
 
     @Override

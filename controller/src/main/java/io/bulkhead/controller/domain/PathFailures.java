@@ -28,6 +28,7 @@ final class PathFailures {
     private final UpdatePipeline pipeline;
     private final Environment environment;
     private final ReportBuffer reports;
+    private final DisplacedTraffic displacedTraffic;
     private final ArrayDeque<FlowPath> failedActivePaths = new ArrayDeque<>();
     private final ArrayDeque<FlowPath> otherFailedPaths = new ArrayDeque<>();
     private final List<FlowPath> brokenPaths = new ArrayList<>();
@@ -44,6 +45,7 @@ final class PathFailures {
         pipeline = context.pipeline;
         environment = context.environment;
         reports = context.reports;
+        displacedTraffic = context.displacedTraffic;
         routes = context.routes;
         legs = context.legs;
         this.resources = resources;
@@ -114,6 +116,9 @@ final class PathFailures {
                 // The first leg belongs to this flow alone, but the exit port is the route's first link.
                 if (leg.hasExitPort() && !path.isRouteFailed() && interior.network.isPortDown(leg.getExitPort())) {
                     routes.failRoute(path.getRouteLabel(), nowNs);
+                }
+                if (!path.isQueuedAsFailed && !path.flow.request.getDelegated()) {
+                    displacedTraffic.addBandwidth(path.flow.getSpec().getPriority(), path.bandwidthKbps, nowNs);
                 }
                 queuePath(path);
             }

@@ -183,6 +183,7 @@ final class PathResources {
         path.retirement = RetiringPath.newBuilder()
                 .setLegId(leg.getId())
                 .setBandwidthKbps(path.bandwidthKbps)
+                .setRouteLabel(path.getRouteLabel())
                 .setNeedsNoInteriorLink(needsNoInteriorLink(path))
                 .build();
         path.flow.retiringPaths.add(path.retirement);
@@ -204,9 +205,9 @@ final class PathResources {
     }
 
     private void awaitSilentSwitch(RetiringPath retiring, InstalledLeg installed, List<RetiringPath> retiringPaths) {
-        interior.addStalePath(installed.leg, retiring.getBandwidthKbps());
+        interior.addStalePath(installed.leg, retiring.getBandwidthKbps(), retiring.getRouteLabel());
         interior.network.runWhenSettled(installed.leg.getStartSwitch(), retiring.getNeedsNoInteriorLink(), () -> {
-            interior.removeStalePath(installed.leg, retiring.getBandwidthKbps());
+            interior.removeStalePath(installed.leg, retiring.getBandwidthKbps(), retiring.getRouteLabel());
 
             retiringPaths.remove(retiring);
             legs.release(installed);

@@ -98,6 +98,10 @@ final class RouteTable {
                 || (claims != null && claims.contains(label));
     }
 
+    boolean hasRoute(int label) {
+        return routes.containsKey(label);
+    }
+
     /** Fails a route on this domain's own evidence, and tells the parent and the upstream neighbours. */
     void failRoute(int label, long nowNs) {
         reports.addFailedRoute(label);

@@ -1,15 +1,18 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.routing.RepairRanks;
 import io.bulkhead.routing.Shortage;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The delegated flows that lack compliant paths: those to route next, and the refused ones that wait for a retry. */
 final class RoutingQueue {
-    private static final int PRIORITY_COUNT = 8;
-
     /** As at the parent: each class has twice the bandwidth of the one before, and the last has 32 Mbit/s and more. */
     private static final int BANDWIDTH_CLASS_COUNT = 16;
 
@@ -19,10 +22,13 @@ final class RoutingQueue {
     private final ObjectLinkedOpenHashSet<IngressFlow> refusedFlows = new ObjectLinkedOpenHashSet<>();
     private final ObjectLinkedOpenHashSet<IngressFlow> capacityLimitedFlows = new ObjectLinkedOpenHashSet<>();
 
+    /** By rank: the repairs that wait for more urgent ones of the parent. */
+    private final NavigableMap<Integer, Set<IngressFlow>> yieldingFlows = new TreeMap<>();
+
     private int queuedCount;
 
     RoutingQueue() {
-        for (int index = 0; index < 2 * PRIORITY_COUNT * BANDWIDTH_CLASS_COUNT; index++) {
+        for (int index = 0; index < RepairRanks.COUNT * BANDWIDTH_CLASS_COUNT; index++) {
             queues.add(new ObjectLinkedOpenHashSet<>());
         }
     }
@@ -39,25 +45,49 @@ final class RoutingQueue {
         }
         refusedFlows.remove(flow);
         capacityLimitedFlows.remove(flow);
+        yieldingFlows.values().forEach(flows -> flows.remove(flow));
         if (flow.needsLocalRouting()) {
-            int priority = Math.max(0, Math.min(flow.getSpec().getPriority(), PRIORITY_COUNT - 1));
-            int rank = (flow.isDisconnected() ? 0 : PRIORITY_COUNT) + PRIORITY_COUNT - 1 - priority;
-            int bandwidthClass = flow.pathsRevision == flow.request.getRevision()
-                    ? Shortage.getBandwidthClass(flow.getSpec().getBandwidthKbps())
-                    : 0;
-            flow.queueIndex = rank * BANDWIDTH_CLASS_COUNT + Math.min(bandwidthClass, BANDWIDTH_CLASS_COUNT - 1);
+            int bandwidthClass =
+                    isRepair(flow) ? Shortage.getBandwidthClass(flow.getSpec().getBandwidthKbps()) : 0;
+            flow.queueIndex =
+                    computeRank(flow) * BANDWIDTH_CLASS_COUNT + Math.min(bandwidthClass, BANDWIDTH_CLASS_COUNT - 1);
             queues.get(flow.queueIndex).add(flow);
             queuedCount++;
         }
+    }
+
+    static boolean isRepair(IngressFlow flow) {
+        return flow.pathsRevision == flow.request.getRevision();
+    }
+
+    static int computeRank(IngressFlow flow) {
+        return RepairRanks.computeRank(flow.isDisconnected(), flow.getSpec().getPriority());
+    }
+
+    void addYieldingFlow(IngressFlow flow) {
+        yieldingFlows
+                .computeIfAbsent(computeRank(flow), unused -> new ObjectLinkedOpenHashSet<>())
+                .add(flow);
+    }
+
+    /** Queues the yielding flows, from the lowest rank up while {@code isDue} accepts it. Returns whether there were any. */
+    boolean resumeYieldingFlows(IntPredicate isDue) {
+        boolean hasResumed = false;
+        while (!yieldingFlows.isEmpty() && isDue.test(yieldingFlows.firstKey())) {
+            yieldingFlows.pollFirstEntry().getValue().forEach(this::reviewFlow);
+            hasResumed = true;
+        }
+        return hasResumed;
     }
 
     boolean hasQueuedFlows() {
         return queuedCount > 0;
     }
 
+    /** Returns the next flow of at most {@code maxRank}. */
     @Nullable
-    IngressFlow pollFlow() {
-        for (int index = 0; queuedCount > 0; index++) {
+    IngressFlow pollFlow(int maxRank) {
+        for (int index = 0; queuedCount > 0 && index / BANDWIDTH_CLASS_COUNT <= maxRank; index++) {
             ObjectLinkedOpenHashSet<IngressFlow> queue = queues.get(index);
             if (!queue.isEmpty()) {
                 IngressFlow flow = queue.removeFirst();

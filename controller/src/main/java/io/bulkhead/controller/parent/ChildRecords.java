@@ -5,11 +5,11 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.LogBatch;
-import io.bulkhead.model.ParentInventory;
 import io.bulkhead.protocol.ChildRecord;
 import io.bulkhead.protocol.Welcome;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryFilter;
+import io.bulkhead.routing.BoundaryTopology;
 import java.util.BitSet;
 
 /**
@@ -19,7 +19,7 @@ import java.util.BitSet;
 final class ChildRecords {
     private static final long MAX_CLAIMED_TERM = Long.MAX_VALUE / 2;
 
-    private final ParentInventory inventory;
+    private final BoundaryTopology topology;
     private final LogBatch batch;
     private final Counters counters;
     private final long term;
@@ -31,7 +31,7 @@ final class ChildRecords {
     private final BitSet currentChildren = new BitSet();
 
     ChildRecords(ParentContext context, StoreContents store) {
-        inventory = context.topology().getInventory();
+        topology = context.topology();
         batch = context.batch();
         counters = context.counters();
         term = context.environment().getLog().getTerm();
@@ -56,7 +56,7 @@ final class ChildRecords {
         return Welcome.newBuilder()
                 .setParentTerm(getTerm(child))
                 .setMaxLogPosition(getMaxLogPosition(child))
-                .setBoundary(BoundaryFilter.createBoundary(inventory, child.number));
+                .setBoundary(BoundaryFilter.createBoundary(topology, child.number));
     }
 
     /** Returns whether a rejection by {@code child} shows no loss: one is known already, or the child has accepted this leader. */

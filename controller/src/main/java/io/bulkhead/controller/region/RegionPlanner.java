@@ -433,6 +433,9 @@ final class RegionPlanner {
                 .setIsPinned(request.reserve.getIsPinned())
                 .addAllPinnedLegIds(request.confinement.childLegIds())
                 .setExcludesImpairedLinks(request.reserve.getExcludesImpairedLinks());
+        if (request.reserve.hasRepairRank()) {
+            template.setRepairRank(request.reserve.getRepairRank());
+        }
         request.round = context.rounds()
                 .beginRound(template, ask.requests(), (round, lastDomain) -> onAnswered(request, round), nowNs);
     }

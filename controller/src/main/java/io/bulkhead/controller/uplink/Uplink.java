@@ -38,6 +38,8 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
 
         void describePaths(PathSurvey.Builder survey);
 
+        default void onWelcome(Welcome welcome) {}
+
         default void onCommandsReceived(Commands commands) {}
 
         /** The session's holds end with it. */
@@ -121,6 +123,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         }
         record.setParentTerm(parentTerm);
         session = new ParentSession(connection, welcome);
+        child.onWelcome(welcome);
     }
 
     private void endSession() {

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ public abstract class Attempt {
     protected boolean excludesImpairedLinks;
 
     boolean isPinned;
+
+    /** Empty unless it repairs a failure. */
+    OptionalInt repairRank = OptionalInt.empty();
 
     /** The only legs that the domains should offer, if there are any. */
     List<Long> pinnedLegIds = List.of();

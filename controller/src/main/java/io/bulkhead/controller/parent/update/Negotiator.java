@@ -186,6 +186,7 @@ public final class Negotiator<T extends Attempt> {
                 .setPlan(attempt.planId)
                 .setIsPinned(attempt.isPinned)
                 .setExcludesImpairedLinks(attempt.excludesImpairedLinks);
+        attempt.repairRank.ifPresent(template::setRepairRank);
         attempt.pinnedLegIds.forEach(template::addPinnedLegIds);
         attempt.roundStartNs = nowNs;
         attempt.round = parent.rounds()

@@ -11,10 +11,12 @@ import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.routing.RepairRanks;
 import io.bulkhead.routing.Shortage;
 import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to give a flow new paths. From its commit on, the {@link PathState}s of those paths take over. */
@@ -99,6 +101,9 @@ final class Update extends Attempt {
         generation = task.generation;
         spec = flow.getSpec();
         isPinned = spec.getPinned();
+        if (flow.getCause() == ChangeCause.PATH_FAILURE) {
+            repairRank = OptionalInt.of(RepairRanks.computeRank(flow.getPaths().isEmpty(), flow.getPriority()));
+        }
         revision = flow.getRevision();
         startNs = nowNs;
         seenVersion = parent.changes().getVersion();

@@ -1,0 +1,52 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
+import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
+import static io.bulkhead.simulator.TestNetworks.createFlow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Host;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A disconnected switch goes on sending a flow whose route has failed, through the only exit of its domain. */
+class StalePathTest {
+    private static final int EXIT_KBPS = 10_000;
+
+    @ParameterizedTest
+    @CsvSource({"1000, false, INSTALLED", "1000, true, INSTALLED", "9500, false, REFUSED", "9500, true, REFUSED"})
+    void otherFlowsGetTheRestOfTheExit(int bandwidthKbps, boolean hasFailover, FlowState expected) {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> source = builder.addDomain("a", 2);
+        Switch transit = builder.addDomain("b", 1).get(0);
+        Switch destination = builder.addDomain("e", 2).get(1);
+        builder.addLink(source.get(0), source.get(1), 100, WIDE_KBPS, List.of());
+        builder.addLink(source.get(1), transit, 100, EXIT_KBPS, List.of());
+        String fastLink = builder.addLink(transit, destination, 100, WIDE_KBPS, List.of());
+        builder.addLink(transit, destination, 900, WIDE_KBPS, List.of());
+        ContainmentFixture fixture = new ContainmentFixture(builder.build());
+        fixture.installFlow(createFlow(1, 1_000));
+        Host ingress = fixture.simulation.fabric().getSwitch(source.get(0).id()).getHost();
+        ingress.closeConnections();
+        ingress.setIsolated(true);
+        fixture.runForMs(500);
+        fixture.simulation.fabric().setLinkCut(fastLink, true, 0);
+        fixture.runForMs(2_000);
+        if (hasFailover) {
+            fixture.simulation.cluster().getGroup("a").injectFault(Group.Fault.KILL, 0, false);
+            fixture.runForMs(5_000);
+        }
+
+        FlowSpec other = createFlow(2, bandwidthKbps).toBuilder()
+                .setSource(getEndpointId("a", 1))
+                .build();
+        fixture.putFlow(other, 5_000);
+
+        assertThat(fixture.getRecord(other).getState()).isEqualTo(expected);
+    }
+}
