@@ -244,6 +244,8 @@ final class RatisReplica implements Replica {
                     config.peers().stream().map(this::createClient).toList(),
                     threads,
                     STOP_TIMEOUT_FACTOR * failureDetector.getTimeoutNs());
+        } catch (IllegalStateException e) {
+            LOGGER.warn("The log has failed during this stop, so the next start needs all replicas", e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

@@ -43,7 +43,7 @@ class DiskFaultTest {
     void closeGroup() throws Exception {
         for (Path fifo : fifos) {
             RandomAccessFile bothEnds = new RandomAccessFile(fifo.toFile(), "rw");
-            Files.delete(fifo);
+            Files.deleteIfExists(fifo);
             bothEnds.close();
         }
         group.close();
