@@ -10,6 +10,9 @@
 
 A read never shares a scan that was sent before it arrived, since that could miss an acknowledged change.
 
+Sharing the scan alone was not enough with the whole lab on three cores: sorting and encoding 55,000 blocked flows for each of
+256 reads starved the other processes, and a session still ended. Those reads now share the encoding too.
+
 **Cost.** Many different drains that are read at once are answered in turn, and get 503 after 5 s in the queue. Clients that
 do not read can make others' large reads get 429 until the idle timeout of 90 s. A single scan still blocks the controller,
 for about 150 ms with 55,000 flows.

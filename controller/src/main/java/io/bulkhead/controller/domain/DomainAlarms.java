@@ -1,8 +1,12 @@
 package io.bulkhead.controller.domain;
 
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.protocol.AlarmLimits;
 import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.ChildAlarms;
 import io.bulkhead.protocol.InteriorAlarm;
@@ -12,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 
 /** A domain's alarms at one instant. Its operators get the elements' names, and the parent only their number. */
 final class DomainAlarms {
@@ -41,12 +46,15 @@ final class DomainAlarms {
     }
 
     private final NetworkState network;
+    private final HashFunction elementHash;
 
     /** Each element's detail, by its ID. */
     private final Map<Kind, Map<String, String>> elementsByKind = new EnumMap<>(Kind.class);
 
     DomainAlarms(DomainContext context) {
         network = context.interior.network;
+        long secret = context.interior.inventory.getLegIdKey();
+        elementHash = Hashing.sipHash24(~secret, secret);
         addSwitchAlarms(context);
         addLinkAlarms(context);
         if (network.hasDownEndpoints()) {
@@ -138,6 +146,17 @@ final class DomainAlarms {
         return alarms;
     }
 
+    /** Keyed hashes, so that the parent cannot guess the IDs. The last one covers all elements beyond the limit. */
+    private List<Long> computeKeys(Kind kind, Set<String> elementIds) {
+        long[] keys = new long[Math.min(elementIds.size(), AlarmLimits.MAX_ELEMENT_KEY_COUNT)];
+        int index = 0;
+        for (String id : elementIds) {
+            keys[Math.min(index++, keys.length - 1)] +=
+                    elementHash.hashUnencodedChars(kind.getName() + " " + id).asLong();
+        }
+        return Longs.asList(keys);
+    }
+
     ChildAlarms summarizeForParent() {
         ChildAlarms.Builder alarms = ChildAlarms.newBuilder();
         elementsByKind.forEach((kind, elements) -> {
@@ -151,7 +170,8 @@ final class DomainAlarms {
                     .setKind(kind.getName())
                     .setSubject(SUBJECT)
                     .setDetail(detail)
-                    .setElementCount(elements.size()));
+                    .setElementCount(elements.size())
+                    .addAllElementKeys(computeKeys(kind, elements.keySet())));
         });
         return alarms.build();
     }

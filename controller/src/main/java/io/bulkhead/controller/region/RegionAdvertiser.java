@@ -116,6 +116,7 @@ final class RegionAdvertiser {
                     .setKind(alarm.getKind())
                     .setSubject(alarm.getSubject())
                     .setElementCount(alarm.getElementCount())
+                    .addAllElementKeys(alarm.getElementKeysList())
                     .setDetail(alarm.getDetail()));
         }
         ChildAlarms alarms = builder.build();

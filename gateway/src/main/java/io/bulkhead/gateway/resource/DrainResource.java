@@ -1,9 +1,12 @@
 package io.bulkhead.gateway.resource;
 
+import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.bulkhead.gateway.domain.DomainLinks;
 import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.ChangeSender;
+import io.bulkhead.gateway.http.Json;
 import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.http.RequestObject;
 import io.bulkhead.gateway.parent.ParentLink;
@@ -65,13 +68,16 @@ public final class DrainResource {
             DrainView drain,
             State state,
             int movingFlowCount,
-            List<BlockedFlowView> blockedFlows,
+            RawValue blockedFlows,
             List<String> unconfirmedDomains) {}
+
+    private record EncodedFlows(DrainProgress progress, RawValue json) {}
 
     private final ParentLink parent;
     private final ChangeSender sender;
     private final DomainLinks domains;
     private final Clock clock;
+    private @Nullable EncodedFlows lastEncodedFlows;
 
     public DrainResource(ParentLink parent, ChangeSender sender, DomainLinks domains, Clock clock) {
         this.parent = parent;
@@ -244,10 +250,23 @@ public final class DrainResource {
         }
     }
 
-    private static StatusView createStatus(DrainView drain, DrainProgress progress, boolean isUnsettled) {
+    private StatusView createStatus(DrainView drain, DrainProgress progress, boolean isUnsettled) {
         State state = progress.getBlockedFlowsCount() > 0 ? State.BLOCKED : State.DRAINED;
         if (isUnsettled || progress.getMovingFlowCount() > 0 || progress.getUnconfirmedDomainsCount() > 0) {
             state = State.DRAINING;
+        }
+        return new StatusView(
+                drain,
+                state,
+                progress.getMovingFlowCount(),
+                encodeBlockedFlows(progress),
+                progress.getUnconfirmedDomainsList());
+    }
+
+    /** The reads that shared a scan also share the encoding of its flows. Runs on worker threads. */
+    private synchronized RawValue encodeBlockedFlows(DrainProgress progress) {
+        if (lastEncodedFlows != null && lastEncodedFlows.progress().equals(progress)) {
+            return lastEncodedFlows.json();
         }
         List<BlockedFlowView> blockedFlows = progress.getBlockedFlowsList().stream()
                 .map(flow -> new BlockedFlowView(
@@ -256,8 +275,10 @@ public final class DrainResource {
                         flow.getRefusal().getDetail()))
                 .sorted(Comparator.comparing(BlockedFlowView::id))
                 .toList();
-        return new StatusView(
-                drain, state, progress.getMovingFlowCount(), blockedFlows, progress.getUnconfirmedDomainsList());
+        RawValue json =
+                new RawValue(new SerializedString(Json.encodeValue(blockedFlows).toString()));
+        lastEncodedFlows = new EncodedFlows(progress, json);
+        return json;
     }
 
     private Future<?> listDrains(ApiRequest request) {

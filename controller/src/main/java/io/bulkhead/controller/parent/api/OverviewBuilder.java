@@ -10,6 +10,7 @@ import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.AlarmLimits;
 import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.Decision;
 import io.bulkhead.protocol.DomainStatus;
@@ -188,7 +189,9 @@ public final class OverviewBuilder {
                     child.id + "/" + truncate(alarm.getSubject()),
                     truncate(alarm.getDetail()),
                     alarm.getElementCount(),
-                    List.of());
+                    alarm.getElementKeysList().stream()
+                            .limit(AlarmLimits.MAX_ELEMENT_KEY_COUNT)
+                            .toList());
         }
     }
 
