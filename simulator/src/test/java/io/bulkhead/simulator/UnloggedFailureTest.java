@@ -15,6 +15,7 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Group.Fault;
+import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,33 @@ class UnloggedFailureTest {
     @MethodSource("listCrashDelaysNs")
     void bystanderKeepsItsPathWhenTheParentFailsOverToo(long crashDelayNs) {
         cutAndCrash(crashDelayNs, true);
+    }
+
+    /** The parent reads the report seconds after the repair, while the source's next leader still uses the route. */
+    @ParameterizedTest
+    @MethodSource("listCrashDelaysNs")
+    void lateReportOfASourceShutsNoWorkingPath(long crashDelayNs) {
+        Scheduler scheduler = new Scheduler(crashDelayNs, null);
+        Simulation simulation = Simulation.start(scheduler, createBranches(WIDE_KBPS, WIDE_KBPS), DomainWrapper.NONE);
+        FlowSpec flow = createFlow(1, 1_000);
+        installFlow(simulation, flow);
+        String exitLink = getActiveWires(simulation, flow).stream()
+                .map(Wire::link)
+                .filter(simulation.fabric().getNetwork()::isBoundary)
+                .findFirst()
+                .orElseThrow()
+                .id();
+        simulation.cluster().getGroup(Network.PARENT_GROUP).injectFault(Fault.PAUSE, 2_200 * MILLISECOND_NS, true);
+
+        simulation.fabric().setLinkCut(exitLink, true, 0);
+        scheduler.runFor(crashDelayNs);
+        simulation.cluster().getGroup("a").injectFault(Fault.KILL, 0, false);
+        scheduler.runFor(20 * MILLISECOND_NS);
+        simulation.fabric().setLinkCut(exitLink, false, 0);
+        scheduler.runFor(5 * SECOND_NS);
+        simulation.quiescence().waitUntilResolved();
+
+        assertThat(simulation.getOperator().findState(flow.getId())).isEqualTo(FlowState.INSTALLED);
     }
 
     private static void cutAndCrash(long crashDelayNs, boolean parentFailsOver) {

@@ -110,14 +110,15 @@ public final class FailureReports {
 
     /** {@code route} must cross {@code child}, whose word counts for no other. */
     public void onRouteFailed(Child child, Route route, boolean isCurrent, long nowNs) {
-        // A source has given the route up for good. It may only be passing on what a domain downstream said.
+        // A source may only be passing on what a domain downstream said. It reports ahead of its log, so after a late
+        // report its next leader may still use the route.
         int index = route.findDomainIndex(child.number);
         applyReport(
                 child,
                 route,
                 index,
                 index == 0 ? route.links.length : Math.min(index + 1, route.links.length),
-                isCurrent || index == 0,
+                isCurrent,
                 nowNs);
     }
 
