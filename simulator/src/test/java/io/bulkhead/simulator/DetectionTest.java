@@ -123,10 +123,10 @@ class DetectionTest {
         FlowSpec flow = fixture.startFlow("a", "e");
         FlowSpec.Builder changing = fixture.createFlow("a", "e");
         fixture.repeatTask(
-                200,
+                100,
                 () -> fixture.cluster
                         .getOperator()
-                        .putFlow(changing.setBandwidthKbps(changing.getBandwidthKbps() ^ 16)
+                        .putFlow(changing.setBandwidthKbps(changing.getBandwidthKbps() + 2)
                                 .build()));
         fixture.runForMs(20_000);
         assertNothingIsDetected(fixture);

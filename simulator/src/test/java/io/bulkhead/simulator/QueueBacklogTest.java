@@ -2,6 +2,7 @@ package io.bulkhead.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.Settings;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.simulator.network.FlowKey;
@@ -11,9 +12,11 @@ import io.bulkhead.softswitch.pipeline.Frame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A flow of priority 0 from a to e waits in a queue, while one of priority 7 keeps the link busy. */
 class QueueBacklogTest {
@@ -64,6 +67,47 @@ class QueueBacklogTest {
 
         assertThat(fixture.getParentMetric("bulkhead_lossy_routes_total")).isZero();
         assertThat(fixture.getParentMetric("bulkhead_domains_suspect")).isZero();
+    }
+
+    /** A new route has 750 ms for its first probe, which bounds the time for which a liar can hold up a flow. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void backlogFailsNoNewRoute() {
+        ChainFixture fixture = new ChainFixture(CHAIN);
+        runBacklog(fixture, "b", "c", () -> fixture.putFlow(fixture.createFlow("a", "e"), 0));
+
+        assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isZero();
+    }
+
+    /** Holds the frames of priority 0 on the link from {@code sender} to {@code receiver} for 2.5 s, from before {@code action}. */
+    private static void runBacklog(ChainFixture fixture, String sender, String receiver, Runnable action) {
+        Wire congested = fixture.getWire(sender + "-" + receiver);
+        startExpeditedTraffic(fixture, putExpeditedFlow(fixture, sender, receiver), 2_500);
+        List<byte[]> queuedFrames = new ArrayList<>();
+        fixture.fabric.setFrameFilter(
+                (wire, frame) -> !(wire.equals(congested) && isBulk(frame) && queuedFrames.add(frame.toByteArray())));
+        action.run();
+        fixture.runForMs(2_500);
+        fixture.dropPackets(false, wire -> false);
+        queuedFrames.forEach(frame -> fixture.fabric.injectFrame(congested, frame));
+        fixture.runForMs(3_000);
+    }
+
+    @Test
+    void backlogShutsNoRouteOfAnActivatedPlan() {
+        ChainFixture fixture =
+                new ChainFixture(Conditions.FAST.withSettings(Settings.DEFAULTS.withPlans(3, 1)), "100 a x e", CHAIN);
+        FlowSpec flow = fixture.startFlow("a", "e");
+        AtomicInteger outageSampleCount = new AtomicInteger();
+        fixture.runForMs(20_000);
+
+        runBacklog(fixture, "b", "c", () -> {
+            fixture.cutLink("a-x");
+            fixture.repeatTask(20, () -> outageSampleCount.addAndGet(fixture.isForwarding(flow) ? 0 : 1));
+        });
+
+        assertThat(fixture.getParentMetric("bulkhead_plan_activations_total")).isOne();
+        assertThat(outageSampleCount).hasValueLessThan(10);
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.bulkhead.routing.BoundaryTopology;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Checks continuously that routes carry their packets, by comparing the counters of successive domains. Data packets
@@ -273,7 +274,7 @@ public final class RouteMonitor implements RouteTable.Listener {
             if (route.getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT && !route.isReached()) {
                 rounds.requestCounters(route, false);
                 if (route.isVerified()) {
-                    rounds.requestPing(route.getSourceDomain(), nowNs);
+                    streamSendingDomains(route).forEach(domain -> rounds.requestPing(domain, nowNs));
                 }
             }
         }
@@ -303,14 +304,24 @@ public final class RouteMonitor implements RouteTable.Listener {
         }
     }
 
-    /** The count proves nothing unless the source could send the probes before it. A ping omits disconnected switches. */
+    /**
+     * The count proves nothing unless the source could send the probes before it, and no queue still holds them. A ping
+     * omits disconnected switches.
+     */
     private void recordZeroCount(Route route, long countNs) {
         boolean wasExitAvailable =
                 route.links.length == 0 || exitUnavailableTimesNs[route.links[0]] + 3 * POLL_INTERVAL_NS < countNs;
         if (wasExitAvailable
-                && rounds.findResponsiveSinceNs(route.getSourceDomain(), countNs) + 4 * POLL_INTERVAL_NS > countNs) {
+                && streamSendingDomains(route)
+                        .allMatch(domain ->
+                                rounds.findResponsiveSinceNs(domain, countNs) + 4 * POLL_INTERVAL_NS > countNs)) {
             route.setUnreachedNs(countNs);
         }
+    }
+
+    /** Returns the source, and the other domains that a packet leaves before the route's last counter. */
+    private static IntStream streamSendingDomains(Route route) {
+        return Arrays.stream(route.domains, 0, Math.max(1, route.links.length));
     }
 
     private void applyFindings(CounterAnalysis.Batch closed) {
