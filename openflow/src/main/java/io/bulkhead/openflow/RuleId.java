@@ -23,6 +23,9 @@ public sealed interface RuleId {
     /** Samples the fragments that hosts send, for the controller. */
     record FragmentSampleId() implements RuleId {}
 
+    /** Samples the link tokens that arrive at access ports, for the controller. */
+    record StrayTokenSampleId() implements RuleId {}
+
     record IngressId(FlowMatch match, long version) implements RuleId {}
 
     /** Admits the frames of one queue from an interior port, or all its other frames if {@code queueId} is 0. */

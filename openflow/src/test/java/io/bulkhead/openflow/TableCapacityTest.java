@@ -24,10 +24,10 @@ import org.junit.jupiter.api.Test;
 
 class TableCapacityTest {
     private static final int MAX_ENTRY_COUNT = 60;
-    private static final int MAX_METER_COUNT = 10;
+    private static final int MAX_METER_COUNT = 11;
 
-    /** The first switch has five meters of its own. */
-    private static final int FREE_METER_COUNT = MAX_METER_COUNT - 5;
+    /** The first switch has six meters of its own. */
+    private static final int FREE_METER_COUNT = MAX_METER_COUNT - 6;
 
     private final TestDomain domain =
             new TestDomain(new SwitchLimits(MAX_ENTRY_COUNT, MAX_METER_COUNT, SwitchLimits.UNLIMITED));

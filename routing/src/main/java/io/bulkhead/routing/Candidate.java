@@ -1,6 +1,7 @@
 package io.bulkhead.routing;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.UnsignedInts;
 import io.bulkhead.protocol.HeldLeg;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
@@ -242,10 +243,13 @@ final class Candidate {
             prefixId = isReversed ? legs[legs.length - 1].getReversePrefixId() : legs[0].getPrefixId();
         }
         boolean hasRoute = path.links.length > 0 || prefixId != 0;
+        HeldLeg first = legs[isReversed ? legs.length - 1 : 0];
+        int prefixLatencyUs = isReversed ? first.getReversePrefixLatencyUs() : first.getPrefixLatencyUs();
         PathRecord.Builder record = PathRecord.newBuilder()
+                .setFirstLegLatencyUs(first.getLatencyUs() - UnsignedInts.min(prefixLatencyUs, first.getLatencyUs()))
                 .setBandwidthKbps(demand.spec().getBandwidthKbps())
                 .setLatencyUs(computeHeldLatencyUs(pathIndex))
-                .setFirstLegId(isReversed ? legs[legs.length - 1].getReverseId() : legs[0].getId());
+                .setFirstLegId(isReversed ? first.getReverseId() : first.getId());
         for (int srlg : srlgs) {
             record.addSharedSrlgs(srlg);
         }

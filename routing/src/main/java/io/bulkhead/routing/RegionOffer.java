@@ -22,10 +22,14 @@ final class RegionOffer {
             // The parent reads the SRLGs of a side's legs only as one set.
             messages.get(0).addAllSharedSrlgs(path.getSharedSrlgsList());
             nameLegs(demand.topology(), path, messages, legs, HeldLeg.Builder::setId, HeldLeg.Builder::setPrefixId);
+            messages.get(0).setPrefixLatencyUs(getPrefixLatencyUs(messages.get(0), path));
             if (demand.spec().getBidirectional()) {
+                PathRecord reversePath = held.createRecord(side, true);
+                HeldLeg.Builder last = messages.get(messages.size() - 1);
+                last.setReversePrefixLatencyUs(getPrefixLatencyUs(last, reversePath));
                 nameLegs(
                         demand.topology(),
-                        held.createRecord(side, true),
+                        reversePath,
                         Lists.reverse(messages),
                         reverseLegs,
                         HeldLeg.Builder::setReverseId,
@@ -34,6 +38,10 @@ final class RegionOffer {
             messages.forEach(answer::addLegs);
         }
         return new Step.Answered(answer.build(), legs, reverseLegs);
+    }
+
+    private static int getPrefixLatencyUs(HeldLeg.Builder firstVisit, PathRecord path) {
+        return path.getFirstLegId() == 0 ? 0 : firstVisit.getLatencyUs() - path.getFirstLegLatencyUs();
     }
 
     /** Returns a message with the latency for each of the path's visits to the region. */

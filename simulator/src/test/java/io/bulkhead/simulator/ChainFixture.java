@@ -43,6 +43,7 @@ final class ChainFixture {
 
     private final Map<String, List<Switch>> switchesByDomain = new LinkedHashMap<>();
     private final Map<String, String> linkIds = new HashMap<>();
+    private final Map<String, Integer> interiorLatenciesUs;
     private int flowCount;
 
     /** A chain is a latency in microseconds, an optional capacity in kbit/s and SRLG, and the domains that such links join: "200/5000/duct a b e". */
@@ -73,6 +74,18 @@ final class ChainFixture {
             Map<String, Integer> extraEndpointCounts,
             ParentMode mode,
             String... chains) {
+        this(conditions, regionIds, extraEndpointCounts, mode, Map.of(), chains);
+    }
+
+    /** {@code interiorLatenciesUs} replaces the 100 microseconds of some domains' interior links. */
+    ChainFixture(
+            Conditions conditions,
+            Map<String, String> regionIds,
+            Map<String, Integer> extraEndpointCounts,
+            ParentMode mode,
+            Map<String, Integer> interiorLatenciesUs,
+            String... chains) {
+        this.interiorLatenciesUs = interiorLatenciesUs;
         scheduler.setConditions(conditions);
         NetworkBuilder builder = new NetworkBuilder();
         for (String chain : chains) {
@@ -102,7 +115,14 @@ final class ChainFixture {
     private List<Switch> getOrAddDomain(NetworkBuilder builder, String id) {
         return switchesByDomain.computeIfAbsent(id, unused -> {
             List<Switch> switches = builder.addDomain(id, 2);
-            linkIds.put(id, builder.addLink(switches.get(0), switches.get(1), 100, 1_000_000, List.of()));
+            linkIds.put(
+                    id,
+                    builder.addLink(
+                            switches.get(0),
+                            switches.get(1),
+                            interiorLatenciesUs.getOrDefault(id, 100),
+                            1_000_000,
+                            List.of()));
             return switches;
         });
     }

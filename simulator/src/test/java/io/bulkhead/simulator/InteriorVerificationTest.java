@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.projectfloodlight.openflow.types.TableId;
 
 /** Faults inside a domain that no switch reports. Packets decide what is true, since the tables do not show these. */
@@ -253,6 +254,124 @@ class InteriorVerificationTest {
         runSeconds(65);
         assertAllFlowsAreHealthy();
         assertThat(listPaths()).isEqualTo(paths);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 160})
+    void flowLeavesALinkThatIsSlightlyTooSlow(int earlierExcessMs) {
+        startCluster(false);
+        FlowSpec flow = createFlow(5, "host-a0", "host-a3").toBuilder()
+                .setMaxLatencyUs(182_000)
+                .build();
+        addFlow(flow);
+        Wire slow = getWire("a0", "a1");
+        fabric.setExtraLatency(slow, earlierExcessMs * MILLISECOND_NS);
+        runSeconds(45);
+        assertThat(listFlowsOn(slow)).contains(flow);
+
+        fabric.setExtraLatency(slow, 194 * MILLISECOND_NS);
+        runSeconds(35);
+
+        assertThat(listFlowsOn(slow)).isEmpty();
+    }
+
+    @Test
+    void flappingLinkDoesNotDelayTheDetectionOfAnother() {
+        startCluster(false);
+        String flapping = getWire("a0", "a3").link().id();
+        new Host(scheduler, "flapper").repeat(400 * MILLISECOND_NS, () -> {
+            fabric.setLinkCut(flapping, true, 0);
+            scheduler.schedule(200 * MILLISECOND_NS, () -> fabric.setLinkCut(flapping, false, 0));
+        });
+        runSeconds(20);
+
+        Wire lossy = getWire("a0", "a1");
+        fabric.setFrameFilter((wire, frame) -> !wire.equals(lossy));
+        runSeconds(25);
+
+        assertAlarm("a", "interior_link_lossy", lossy.link().id());
+    }
+
+    @Test
+    void totalLossOnTheOnlyLinkOfASwitchIsFound() {
+        ChainFixture fixture = new ChainFixture("200 a b");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "b"), 5_000);
+
+        fixture.dropPackets(false, fixture.getWire("a")::equals);
+        fixture.runForMs(25_000);
+
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(Level.DOWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void interiorCableInABoundaryOrAccessPortIsMiscabled(boolean isAccessPort) {
+        startCluster(false);
+        Wire interior = getWire("a3", "a1");
+        int otherPort = isAccessPort
+                ? fabric.getNetwork().getEndpoint("host-a3").port()
+                : getWire("a3", "b0").fromPort();
+
+        interior.from().swapCables(interior.fromPort(), otherPort);
+        runSeconds(11);
+
+        assertAlarm("a", "interior_link_miscabled", interior.link().id());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a0, false, false", "e3, false, false", "e3, true, false", "b3, true, true"})
+    void accessPortThatCannotBeReportedIsUnknown(String switchName, boolean areControllersDown, boolean hasRegions) {
+        startCluster(hasRegions);
+        String endpoint = "host-" + switchName;
+        FlowSpec flow = switchName.equals("b3") ? REGIONAL : REMOTE;
+        fabric.setAccessPortUp(endpoint, false);
+        runSeconds(3);
+        if (areControllersDown) {
+            cluster.getGroup(switchName.substring(0, 1)).injectFault(Fault.KILL, 100 * SECOND_NS, true);
+        } else {
+            Host host = fabric.getEndpointSwitch(endpoint).getHost();
+            host.closeConnections();
+            scheduler.runFor(MILLISECOND_NS);
+            host.setIsolated(true);
+        }
+        runSeconds(1);
+
+        fabric.setAccessPortUp(endpoint, true);
+        runSeconds(15);
+
+        assertThat(getRecord(flow).getHealth().getLevel()).isEqualTo(Level.UNKNOWN);
+    }
+
+    /** The tokens of all of the switch's links are equally late, as behind a slow control processor. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void latencyOnAllLinksOfASwitchIsFound() {
+        startCluster(false);
+        for (String neighbour : List.of("a1", "a2", "a3")) {
+            fabric.setExtraLatency(getWire("a0", neighbour), 100 * MILLISECOND_NS);
+        }
+        runSeconds(40);
+
+        assertHealth(LOCAL, Level.DEGRADED, Cause.LATENCY_EXCEEDED);
+    }
+
+    /** Each data packet is replaced by a frame that the next switch counts and then drops. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void dropsInsideASwitchAreFoundForALocalFlow() {
+        ChainFixture fixture = new ChainFixture("200 a b");
+        FlowSpec flow = fixture.putFlow(
+                fixture.createFlow("a", "a").setSource("host-a0").setDestination("host-a1"), 500);
+        fixture.startTraffic(flow);
+        fixture.fabric.setFrameFilter((wire, frame) -> {
+            if (!ChainFixture.isProbe(frame)) {
+                fixture.fabric.injectFrame(wire, new byte[frame.getLength()]);
+            }
+            return ChainFixture.isProbe(frame);
+        });
+        fixture.runForMs(60_000);
+
+        assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(Cause.PACKET_LOSS);
     }
 
     private void sendFirstFragment(FlowSpec flow) {

@@ -6,13 +6,19 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.simulator.cluster.ParentMode;
+import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain b hides the latency of its interior, and the flow must leave it for c. */
 class LatencyAuditTest {
@@ -66,6 +72,44 @@ class LatencyAuditTest {
                 .delayOrdering(60 * MILLISECOND_NS);
 
         assertSlowRouteIsFound(fixture);
+    }
+
+    /** The first leg takes 30 ms of the bound of 50 ms, as declared or in excess, and the route first 15 ms and then 40 ms. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void firstLegCountsTowardsTheBound(boolean isDeclared, boolean hasRegions) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                hasRegions ? Map.of("a", "west", "b", "west", "e", "east") : Map.of(),
+                Map.of(),
+                ParentMode.MODEL,
+                isDeclared ? Map.of("a", 30_000) : Map.of(),
+                "200 a b",
+                "15000 b e");
+        FlowSpec flow = fixture.startFlow("a", "e");
+        fixture.fabric.setExtraLatency(fixture.getWire("a"), isDeclared ? 0 : 30 * MILLISECOND_NS);
+        fixture.runForMs(60_000);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.OK);
+
+        fixture.fabric.setExtraLatency(fixture.getWire("b-e"), 25 * MILLISECOND_NS);
+        fixture.runForMs(20_000);
+
+        assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(FlowHealth.Cause.LATENCY_EXCEEDED);
+    }
+
+    /** The audit discounts the spread of its samples, as that of queues and busy machines. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void findsDelayThatVariesWidely() {
+        ChainFixture fixture = new ChainFixture("200 a b");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "b"), 500);
+        fixture.repeatTask(
+                100,
+                () -> fixture.fabric.setExtraLatency(
+                        fixture.getWire("a-b"), fixture.scheduler.getRandom().nextLong(60, 140) * MILLISECOND_NS));
+        fixture.runForMs(45_000);
+
+        assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(FlowHealth.Cause.LATENCY_EXCEEDED);
     }
 
     /** 900 routes share 90 legs, and the newest route has a leg of its own. */

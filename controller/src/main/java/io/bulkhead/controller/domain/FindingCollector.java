@@ -32,7 +32,8 @@ final class FindingCollector {
             for (AccessPort endpoint : context.interior.inventory.getEndpointsList()) {
                 if (network.isEndpointDown(endpoint.getNumber())) {
                     findings.addDownEndpoints(endpoint.getNumber());
-                } else if (areAllSilent || !network.isSwitchReady(endpoint.getSwitchNumber())) {
+                }
+                if (areAllSilent || !network.isSwitchReady(endpoint.getSwitchNumber())) {
                     findings.addDisconnectedEndpoints(endpoint.getNumber());
                 }
             }

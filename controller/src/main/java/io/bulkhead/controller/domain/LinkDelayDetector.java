@@ -1,11 +1,16 @@
 package io.bulkhead.controller.domain;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Collections;
+
 /** Finds a lasting latency above the inventory's in one direction of a link, from lower bounds on the excess. */
 final class LinkDelayDetector {
     static final long MIN_EXCESS_NS = 2_000_000;
 
     /** This many consecutive samples set a verdict, or end it. */
     private static final int VERDICT_SAMPLE_COUNT = 8;
+
+    private static final long MIN_CHANGE_NS = 500_000;
 
     private static final int MIN_TRANSIENT_SAMPLE_COUNT = 2;
 
@@ -30,9 +35,11 @@ final class LinkDelayDetector {
     }
 
     private final NoiseFloor noiseFloor;
-    private int slowSampleCount;
     private int normalSampleCount;
-    private long leastExcessNs;
+
+    /** The latest of the consecutive slow samples. */
+    private final LongArrayList excessesNs = new LongArrayList();
+
     private long verdictNs;
 
     LinkDelayDetector(NoiseFloor noiseFloor) {
@@ -41,25 +48,34 @@ final class LinkDelayDetector {
 
     void addSample(long excessNs, long nowNs) {
         if (excessNs < MIN_EXCESS_NS) {
-            if (slowSampleCount >= MIN_TRANSIENT_SAMPLE_COUNT && verdictNs == 0) {
-                noiseFloor.addTransient(leastExcessNs, nowNs);
+            if (excessesNs.size() >= MIN_TRANSIENT_SAMPLE_COUNT && verdictNs == 0) {
+                noiseFloor.addTransient(Collections.min(excessesNs), nowNs);
             }
-            slowSampleCount = 0;
+            excessesNs.clear();
             if (verdictNs != 0 && ++normalSampleCount == VERDICT_SAMPLE_COUNT) {
                 verdictNs = 0;
             }
             return;
         }
         normalSampleCount = 0;
-        leastExcessNs = slowSampleCount == 0 ? excessNs : Math.min(leastExcessNs, excessNs);
-        if (++slowSampleCount == VERDICT_SAMPLE_COUNT) {
-            slowSampleCount = 0;
-            // The bounds vary, and each change of the verdict costs a report.
-            if (leastExcessNs > 2 * noiseFloor.getLevelNs(nowNs)
-                    && Math.abs(leastExcessNs - verdictNs) > verdictNs / 4) {
-                verdictNs = leastExcessNs;
-            }
+        if (excessesNs.size() == VERDICT_SAMPLE_COUNT) {
+            excessesNs.removeLong(0);
         }
+        excessesNs.add(excessNs);
+        long leastExcessNs = Collections.min(excessesNs);
+        long greatestExcessNs = Collections.max(excessesNs);
+        // The bounds vary, and each change of the verdict costs a report. So it changes only when all of them disagree.
+        boolean isChanged = leastExcessNs >= verdictNs + MIN_CHANGE_NS || greatestExcessNs <= verdictNs - MIN_CHANGE_NS;
+        if (excessesNs.size() == VERDICT_SAMPLE_COUNT
+                && isChanged
+                && (verdictNs != 0 || leastExcessNs > 2 * noiseFloor.getLevelNs(nowNs))) {
+            verdictNs = leastExcessNs;
+        }
+    }
+
+    /** Returns 0 if the latest sample was on time. */
+    long getLatestExcessNs() {
+        return excessesNs.isEmpty() ? 0 : excessesNs.getLong(excessesNs.size() - 1);
     }
 
     void restoreExcessUs(int excessUs) {
@@ -67,7 +83,7 @@ final class LinkDelayDetector {
     }
 
     boolean isSuspect() {
-        return slowSampleCount > 0 || verdictNs != 0;
+        return !excessesNs.isEmpty() || verdictNs != 0;
     }
 
     /** Returns 0 unless the link is slow. */

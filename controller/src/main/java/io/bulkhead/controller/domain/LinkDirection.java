@@ -27,6 +27,11 @@ final class LinkDirection {
     /** The consecutive tokens that the link, and not a control channel, has lost. */
     int lostTokenCount;
 
+    /** The consecutive tokens that were lost anywhere, and the packets sent less those received at the first of them. */
+    int missingTokenCount;
+
+    private long initialDeficit;
+
     LinkDirection(InteriorLink link, boolean isReverse, LinkDelayDetector.NoiseFloor noiseFloor) {
         linkNumber = link.getNumber();
         fromSwitch = isReverse ? link.getSwitchB() : link.getSwitchA();
@@ -53,6 +58,14 @@ final class LinkDirection {
         }
         lostTokenCount = finding.getDeliversNothing() ? MIN_LOST_TOKEN_COUNT : 0;
         delay.restoreExcessUs(finding.getExcessLatencyUs());
+    }
+
+    /** Counts a lost token, and the whole series as lost on the link if {@code deficit} has grown by a packet for each. */
+    void addMissingToken(long deficit) {
+        initialDeficit = missingTokenCount++ == 0 ? deficit : initialDeficit;
+        if (missingTokenCount >= MIN_LOST_TOKEN_COUNT && deficit - initialDeficit >= missingTokenCount - 1) {
+            lostTokenCount = Math.max(lostTokenCount, missingTokenCount);
+        }
     }
 
     boolean deliversNothing() {

@@ -18,7 +18,12 @@ final class LinkLossDetector {
     /** A single burst of loss is over, and no reason to move a flow. */
     private static final int MIN_INCREASE_COUNT = 5;
 
+    /** A series ends after this many samples without an increase, if they have enough packets to show a loss of 0.2%. */
     private static final int MAX_STEADY_SAMPLE_COUNT = 8;
+
+    /** With fewer packets, random losses can pause for longer. This is five minutes. */
+    private static final int MAX_SPARSE_SAMPLE_COUNT = 120;
+
     private static final int MIN_LOST_PACKET_COUNT = 8;
 
     /** A link that its flows have left gives no evidence, so it is tried again after a delay that doubles each time. */
@@ -74,12 +79,17 @@ final class LinkLossDetector {
             if (increaseCount >= MIN_INCREASE_COUNT && leastDeficit - MIN_LOST_PACKET_COUNT >= initialDeficitBound) {
                 recordProof(nowNs);
             }
-        } else if (++steadySampleCount == MAX_STEADY_SAMPLE_COUNT) {
+        } else if (++steadySampleCount >= getMaxSteadySampleCount(sentCount)) {
             increaseCount = 0;
             setReference(sentCount, receivedCount);
         }
         long greatestDeficit = sentCount - previousReceivedCount;
         initialDeficitBound = increaseCount == 0 ? greatestDeficit : Math.min(initialDeficitBound, greatestDeficit);
+    }
+
+    private int getMaxSteadySampleCount(long sentCount) {
+        boolean isSparse = sentCount - referenceSentCount < MIN_DEFICIT_INCREASE * MAX_PACKETS_PER_LOSS;
+        return isSparse && increaseCount > 0 ? MAX_SPARSE_SAMPLE_COUNT : MAX_STEADY_SAMPLE_COUNT;
     }
 
     private void setReference(long sentCount, long receivedCount) {
@@ -105,7 +115,8 @@ final class LinkLossDetector {
 
     /** The verdict outlasts the hold-down while the deficit grows, since a new proof of slight loss takes longer. */
     void expireHoldDown(long nowNs) {
-        isLossy &= nowNs - provenAtNs < holdDownNs || increaseCount >= MIN_INCREASE_COUNT;
+        isLossy &= nowNs - provenAtNs < holdDownNs
+                || (increaseCount >= MIN_INCREASE_COUNT && steadySampleCount < MAX_STEADY_SAMPLE_COUNT);
     }
 
     boolean isSuspect() {

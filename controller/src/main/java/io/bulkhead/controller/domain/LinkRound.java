@@ -141,12 +141,17 @@ final class LinkRound {
                     Math.max(findLeastExcessNs(sameSender, measurement), findLeastExcessNs(sameReceiver, measurement));
             direction.delay.addSample(token.getExcessNs() - sharedNs, nowNs);
         } else if (token.isLost()) {
-            boolean doSwitchesPassTokens = streamArrivedTokens(sameSender, measurement)
-                            .findAny()
-                            .isPresent()
-                    && streamArrivedTokens(sameReceiver, measurement).findAny().isPresent();
-            if (doSwitchesPassTokens || direction.loss.isLossy()) {
+            boolean doesSenderPassTokens =
+                    streamArrivedTokens(sameSender, measurement).findAny().isPresent();
+            boolean doesReceiverPassTokens =
+                    streamArrivedTokens(sameReceiver, measurement).findAny().isPresent();
+            if ((doesSenderPassTokens && doesReceiverPassTokens) || direction.loss.isLossy()) {
                 direction.lostTokenCount++;
+            } else if ((doesSenderPassTokens || sameSender.size() == 1)
+                    && (doesReceiverPassTokens || sameReceiver.size() == 1)
+                    && Math.min(measurement.sentCount, measurement.receivedCount) >= 0) {
+                // A switch with one link has no other tokens, so the port counters must confirm the loss.
+                direction.addMissingToken(measurement.sentCount - measurement.receivedCount);
             }
         }
     }

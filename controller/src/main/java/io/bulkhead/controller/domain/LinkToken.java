@@ -15,6 +15,9 @@ final class LinkToken {
     /** Steps can be this far apart, so a shorter delay is measured by consecutive pings. */
     private static final long STEP_RESOLUTION_NS = 10_000_000;
 
+    /** Between the pings for an overdue token. The bound is too low by up to this much, or by one step. */
+    private static final long MAX_PING_INTERVAL_NS = 2_000_000;
+
     private static final int MAX_CONSECUTIVE_PING_COUNT = 100;
 
     final long nonce;
@@ -57,9 +60,12 @@ final class LinkToken {
             return;
         }
         long overdueNs = nowNs - dueNs;
-        if (remainingConsecutivePings > 0 && Math.abs(overdueNs) < STEP_RESOLUTION_NS) {
+        long expectedExcessNs = direction.delay.getLatestExcessNs();
+        boolean isArrivalNear = Math.abs(overdueNs - expectedExcessNs) < STEP_RESOLUTION_NS;
+        if (remainingConsecutivePings > 0 && isArrivalNear) {
             remainingConsecutivePings--;
-        } else if (overdueNs < Math.max(LinkDelayDetector.MIN_EXCESS_NS, excessNs + excessNs / 8)) {
+        } else if (overdueNs
+                < Math.max(LinkDelayDetector.MIN_EXCESS_NS, excessNs + Math.min(excessNs / 8, MAX_PING_INTERVAL_NS))) {
             return;
         }
         isPingOutstanding = true;

@@ -20,8 +20,11 @@ final class LinkVerifier {
     /** The other rounds cover only the switches of suspect links. */
     private static final int ROUNDS_PER_COMPLETE_ROUND = 4;
 
-    /** Longer than a reroute. Continuous updates, which another domain can cause, must not suspend the rounds. */
+    /** Longer than a reroute. */
     private static final long MAX_POSTPONEMENT_NS = 10_000_000_000L;
+
+    /** Each round adds this to the allowed postponement, so that a flapping link or continuous updates slow the rounds by a tenth. */
+    private static final long POSTPONEMENT_PER_ROUND_NS = ROUND_INTERVAL_NS / 10;
 
     private static final long HANDSHAKE_RETRY_INTERVAL_NS = 100_000_000;
     private static final int HANDSHAKE_ATTEMPT_COUNT = 20;
@@ -59,6 +62,7 @@ final class LinkVerifier {
     private long roundCount;
     private long nextRoundNs;
     private long nextRetryNs;
+    private long allowedPostponementNs = MAX_POSTPONEMENT_NS;
 
     LinkVerifier(Interior interior, DataPlane dataPlane, Environment environment) {
         this.interior = interior;
@@ -104,6 +108,7 @@ final class LinkVerifier {
             for (LinkDirection direction : link.directions) {
                 direction.isVerified = false;
                 direction.loss.discardSamples();
+                direction.missingTokenCount = 0;
             }
             endHandshake(link);
             if (isMeasurable) {
@@ -165,6 +170,7 @@ final class LinkVerifier {
         direction.isMiscabled = isMiscabled;
         direction.isVerified = !isMiscabled;
         direction.lostTokenCount = 0;
+        direction.missingTokenCount = 0;
         Link link = linksByNumber[direction.linkNumber];
         LinkDirection forward = link.directions.get(0);
         LinkDirection reverse = link.directions.get(1);
@@ -185,7 +191,7 @@ final class LinkVerifier {
         if (round != null) {
             round.pingReceivers(nowNs);
         }
-        if (nowNs - nextRoundNs < (isBusy ? MAX_POSTPONEMENT_NS : 0)) {
+        if (nowNs - nextRoundNs < (isBusy ? allowedPostponementNs : 0)) {
             return;
         }
         if (round != null) {
@@ -196,6 +202,9 @@ final class LinkVerifier {
         }
         boolean isOverdue = nowNs - nextRoundNs >= MAX_POSTPONEMENT_NS;
         boolean coversAllLinks = roundCount++ % ROUNDS_PER_COMPLETE_ROUND == 0 || isOverdue;
+        allowedPostponementNs = Math.min(
+                MAX_POSTPONEMENT_NS,
+                Math.max(0, allowedPostponementNs - (nowNs - nextRoundNs)) + POSTPONEMENT_PER_ROUND_NS);
         nextRoundNs = nowNs + ROUND_INTERVAL_NS;
         List<LinkDirection> selected = selectDirections(coversAllLinks);
         round = selected.isEmpty() ? null : new LinkRound(selected, coversAllLinks, dataPlane, environment);

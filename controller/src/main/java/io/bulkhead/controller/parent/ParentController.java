@@ -109,12 +109,12 @@ public final class ParentController implements Controller {
         monitor = new RouteMonitor(
                 environment, topology, context.network(), children, routes, trust, engine.failures, attribution);
         routes.addListener(monitor);
-        auditor = new LatencyAuditor(environment, routes, children, engine.failures, trust);
+        findings = new FindingTracker(context, engine);
+        auditor = new LatencyAuditor(environment, routes, children, engine.failures, trust, findings);
         RequestHandler requests = new RequestHandler(context, engine);
         contingencies = new Contingencies(context, engine);
         DecisionLog decisions = new DecisionLog(context, store);
         operations = new Operations(context, store, engine, requests, contingencies.reports, decisions);
-        findings = new FindingTracker(context, engine);
         reports = new ReportHandler(context, engine, monitor, operations, findings, auditor);
         inspector = new PathInspector(context, engine);
         reports.addListener(inspector::handleReport);

@@ -55,7 +55,7 @@ final class FindingRelay {
         for (Child child : context.children().getAll()) {
             ChildFindings childFindings = tracker.findChildFindings(child.number);
             if (childFindings != null) {
-                childFindings.addEndpoints(findings);
+                childFindings.addEndpoints(findings, tracker.isSilent(child.number));
                 if (childFindings.hasImpairedLegs()) {
                     hasImpairedLegs = true;
                     addFirstLegs(child, legsById);

@@ -27,6 +27,19 @@ class LinkDetectorTest {
                 .isBetween(0, deadlineMs);
     }
 
+    /** 20 packets a second, each of which is lost with a probability of 1%. */
+    @Test
+    void provesRandomLossOfFewPackets() {
+        for (int run = 0; run < 50; run++) {
+            long[] receivedCounts = new long[HOUR_MS / 50];
+            for (int index = 1; index < receivedCounts.length; index++) {
+                receivedCounts[index] = receivedCounts[index - 1] + (random.nextInt(100) == 0 ? 0 : 1);
+            }
+            assertThat(findLossTimeMs(timeMs -> timeMs / 50, timeMs -> receivedCounts[timeMs / 50]))
+                    .isBetween(0, 750_000);
+        }
+    }
+
     @Test
     void ignoresOneBurstOfLoss() {
         assertThat(findLossTimeMs(timeMs -> timeMs, timeMs -> timeMs - Math.min(Math.max(0, timeMs - 61_000), 7000)))

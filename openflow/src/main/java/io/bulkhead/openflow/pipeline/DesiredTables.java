@@ -23,6 +23,7 @@ import io.bulkhead.openflow.RuleId.InteriorPortId;
 import io.bulkhead.openflow.RuleId.ProbeLimitId;
 import io.bulkhead.openflow.RuleId.RouteRuleId;
 import io.bulkhead.openflow.RuleId.SegmentId;
+import io.bulkhead.openflow.RuleId.StrayTokenSampleId;
 import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.MeterStatistics;
@@ -49,6 +50,7 @@ public final class DesiredTables {
     private static final long PROBE_LIMIT_KEYS = EXIT_COUNTER_KEYS | 1L << 60;
     private static final long INTERIOR_PORT_KEYS = 3L << 61;
     private static final long FRAGMENT_SAMPLE_KEY = INTERIOR_PORT_KEYS | 1L << 60;
+    private static final long STRAY_TOKEN_SAMPLE_KEY = FRAGMENT_SAMPLE_KEY + 1;
     private static final long INGRESS_KEYS = 1L << 63;
     private static final long STANDBY_BIT = 1;
 
@@ -92,6 +94,12 @@ public final class DesiredTables {
             rules.stage(
                     FRAGMENT_SAMPLE_KEY,
                     new Rule(new FragmentSampleId(), Pipeline.compileFragmentSample(), Meters.createFragmentMeter()));
+            rules.stage(
+                    STRAY_TOKEN_SAMPLE_KEY,
+                    new Rule(
+                            new StrayTokenSampleId(),
+                            Pipeline.compileStrayTokenSample(),
+                            Meters.createStrayTokenMeter()));
         }
         commit();
     }
@@ -286,7 +294,9 @@ public final class DesiredTables {
                 difference.expectMeter(rule.createMeterMessage());
             }
             difference.expectEntry(
-                    rule.createEntryMessage(), rule.isMetered() && !(rule.id instanceof FragmentSampleId));
+                    rule.createEntryMessage(),
+                    rule.isMetered()
+                            && !(rule.id instanceof FragmentSampleId || rule.id instanceof StrayTokenSampleId));
         }
         return difference;
     }

@@ -47,7 +47,7 @@ public final class Frames {
     private static final int BOTTOM_OF_STACK = 1 << 8;
 
     /** Below the labels of routes, segments and endpoints. MPLS reserves it for maintenance packets. */
-    private static final int LINK_TOKEN_LABEL = 13;
+    static final int LINK_TOKEN_LABEL = 13;
 
     /** A locally administered MAC address, with 20 bits each for a boundary port and a route label. */
     private static final long HOP_ADDRESS_PREFIX = 0x0a;

@@ -15,6 +15,7 @@ final class Meters {
     private static final long ROUTE_PROBES_PER_SECOND = 30;
 
     private static final long FRAGMENTS_PER_SECOND = 100;
+    private static final long STRAY_TOKENS_PER_SECOND = 100;
     private static final long MAX_BURST_KBIT = 0xffffffffL;
 
     private Meters() {}
@@ -54,6 +55,10 @@ final class Meters {
 
     static byte[] createFragmentMeter() {
         return MeterMods.createPacketMeter(MeterIds.NO_METER, FRAGMENTS_PER_SECOND, FRAGMENTS_PER_SECOND);
+    }
+
+    static byte[] createStrayTokenMeter() {
+        return MeterMods.createPacketMeter(MeterIds.NO_METER, STRAY_TOKENS_PER_SECOND, STRAY_TOKENS_PER_SECOND);
     }
 
     static byte[] createRouteProbeMeter() {

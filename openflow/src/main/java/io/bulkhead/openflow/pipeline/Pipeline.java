@@ -153,6 +153,15 @@ final class Pipeline {
                 .outputTo(EntryWriter.CONTROLLER_PORT);
     }
 
+    /** Takes the link tokens that a wrong cable leads to an access port. The entries of other ports precede it. */
+    static byte[] compileStrayTokenSample() {
+        return new EntryWriter(PORT_TABLE, DEFAULT_PRIORITY - 1, 0)
+                .match(Field.ETH_TYPE, MPLS)
+                .match(Field.MPLS_LABEL, Frames.LINK_TOKEN_LABEL)
+                .applyMeter(MeterIds.NO_METER)
+                .outputTo(EntryWriter.CONTROLLER_PORT);
+    }
+
     /** Drops a reserved label, as a miss would, so it only occupies an entry of {@code table}. */
     static byte[] compileTestEntry(int table, int reservedLabel) {
         return new EntryWriter(table, 1, 0)
@@ -297,6 +306,11 @@ final class Pipeline {
         entries.accept(matchPort(OVERRIDE_PRIORITY, port, MPLS)
                 .match(Field.MPLS_TC, Frames.PROBE_TRAFFIC_CLASS)
                 .goToTable(HOP_TABLE));
+        // A link token arrives here only through a wrong cable.
+        entries.accept(matchPort(OVERRIDE_PRIORITY + 1, port, MPLS)
+                .match(Field.MPLS_LABEL, Frames.LINK_TOKEN_LABEL)
+                .applyMeter(MeterMods.getMeterId(neighbourMeter))
+                .outputTo(EntryWriter.CONTROLLER_PORT));
         compileProbeLimit(port, MeterMods.getMeterId(probeMeter), entries);
         entries.accept(matchPort(DEFAULT_PRIORITY, port, Frames.NEIGHBOUR_ETHER_TYPE)
                 .applyMeter(MeterMods.getMeterId(neighbourMeter))

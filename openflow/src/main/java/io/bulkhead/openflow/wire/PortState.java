@@ -16,6 +16,8 @@ public record PortState(int number, boolean isUp) {
     private static final int STATE_OFFSET = 36;
     private static final int PORT_LENGTH = 64;
     private static final long PORT_DOWN_FLAG = 1;
+    private static final long NO_RECEIVE_FLAG = 4;
+    private static final long NO_FORWARD_FLAG = 32;
     private static final long LINK_DOWN_FLAG = 1;
     private static final long LIVE_FLAG = 4;
 
@@ -32,11 +34,13 @@ public record PortState(int number, boolean isUp) {
         }
     }
 
-    /** A switch clears LIVE when BFD fails on a port that still has a signal. */
+    /** A switch clears LIVE when BFD fails on a port that still has a signal. A port that is blocked in one direction counts as down. */
     private static PortState readPort(byte[] message, int offset) {
         Wire.checkLength(message, offset + PORT_LENGTH);
-        boolean isUp = (Wire.readU32(message, offset + CONFIG_OFFSET) & PORT_DOWN_FLAG) == 0
-                && (Wire.readU32(message, offset + STATE_OFFSET) & (LINK_DOWN_FLAG | LIVE_FLAG)) == LIVE_FLAG;
+        boolean isUp =
+                (Wire.readU32(message, offset + CONFIG_OFFSET) & (PORT_DOWN_FLAG | NO_RECEIVE_FLAG | NO_FORWARD_FLAG))
+                                == 0
+                        && (Wire.readU32(message, offset + STATE_OFFSET) & (LINK_DOWN_FLAG | LIVE_FLAG)) == LIVE_FLAG;
         return new PortState((int) Wire.readU32(message, offset), isUp);
     }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** One child's findings, indexed, without the endpoints of other children and the values that are not defined. */
 public final class ChildFindings {
     private static final FlowHealth PORT_DOWN = createHealth(Level.DOWN, Cause.ACCESS_PORT_DOWN);
+    private static final FlowHealth PORT_WAS_DOWN = createHealth(Level.UNKNOWN, Cause.ACCESS_PORT_DOWN);
     private static final FlowHealth DISCONNECTED = createHealth(Level.UNKNOWN, Cause.INGRESS_SWITCH_DISCONNECTED);
 
     private final int domain;
@@ -86,24 +87,39 @@ public final class ChildFindings {
         return downEndpoints.contains(number);
     }
 
+    private boolean isConfirmedDown(int number) {
+        return isEndpointDown(number) && !disconnectedEndpoints.contains(number);
+    }
+
     @Nullable
     ImpairedLeg findLeg(long legId) {
         return legsById.isEmpty() ? null : legsById.get(legId);
     }
 
-    /** Returns what the child has found about {@code direction}, apart from its legs. */
+    /**
+     * Returns what the child has found about {@code direction}, apart from its legs. A port may have come up unreported if
+     * its switch is disconnected, or the child {@code isSilent}.
+     */
     @Nullable
-    FlowHealth findHealth(Flow direction) {
-        if (isEndpointDown(direction.source.getNumber()) || isEndpointDown(direction.destination.getNumber())) {
+    FlowHealth findHealth(Flow direction, boolean isSilent) {
+        int source = direction.source.getNumber();
+        int destination = direction.destination.getNumber();
+        if (!isSilent && (isConfirmedDown(source) || isConfirmedDown(destination))) {
             return PORT_DOWN;
         }
-        if (disconnectedEndpoints.contains(direction.source.getNumber())) {
+        if (disconnectedEndpoints.contains(source)) {
             return DISCONNECTED;
+        }
+        if (isEndpointDown(source) || isEndpointDown(destination)) {
+            return PORT_WAS_DOWN;
         }
         return direction.source.getDomain() == domain ? healthByFlowKey.get(direction.key) : null;
     }
 
-    public void addEndpoints(Findings.Builder target) {
+    public void addEndpoints(Findings.Builder target, boolean isSilent) {
         target.addAllDownEndpoints(downEndpoints).addAllDisconnectedEndpoints(disconnectedEndpoints);
+        if (isSilent) {
+            target.addAllDisconnectedEndpoints(downEndpoints);
+        }
     }
 }

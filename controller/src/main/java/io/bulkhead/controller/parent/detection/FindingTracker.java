@@ -109,7 +109,7 @@ public final class FindingTracker {
             if (findings != null && !findings.isEmpty()) {
                 concernsRoutes |= findings.concernsRoutes();
                 for (Flow direction : child.ingressFlows) {
-                    if (findings.findHealth(direction) != null || hasImpairedFirstLeg(direction, findings)) {
+                    if (findings.findHealth(direction, false) != null || hasImpairedFirstLeg(direction, findings)) {
                         affectedFlows.add(direction);
                     }
                 }
@@ -153,9 +153,15 @@ public final class FindingTracker {
         if (findings == null) {
             return domain != context.topology().getOutsideDomain();
         }
-        FlowHealth health = findings.findHealth(direction);
+        FlowHealth health = findings.findHealth(direction, isSilent(domain));
         engine.reportHealth(direction, domain, health);
         return health != null;
+    }
+
+    /** Returns whether the child has been without a session for longer than a failover takes. */
+    public boolean isSilent(int domain) {
+        Child child = context.children().getChild(domain);
+        return child.getSession() == null && !child.isFailingOver(context.getTimeNs());
     }
 
     /** A region leaves the paths of the group above to that group, which knows their latency. */
@@ -176,6 +182,14 @@ public final class FindingTracker {
         }
         Level level = total.getDeliversNothing() ? Level.DOWN : Level.DEGRADED;
         return Impairment.fromFinding(ChildFindings.createHealth(level, total.getCause()));
+    }
+
+    /** Returns the latency of the path's first leg, with the excess that its domain has found. */
+    long getFirstLegLatencyUs(Path path) {
+        ImpairedLeg leg =
+                addLeg(null, path.direction.source.getDomain(), path.getRecord().getFirstLegId());
+        return Integer.toUnsignedLong(path.getRecord().getFirstLegLatencyUs())
+                + (leg == null ? 0 : leg.getExcessLatencyUs());
     }
 
     /** Returns the total impairment of a first leg, which may be 0, and a route or a part of one; null if there is none. */

@@ -110,6 +110,7 @@ public final class LatencyAuditor {
     private final Children children;
     private final FailureHandler failures;
     private final TrustRegistry trust;
+    private final FindingTracker findings;
     private final DelayAttribution attribution;
     private final ObjectLinkedOpenHashSet<Route> waitingRoutes = new ObjectLinkedOpenHashSet<>();
     private final Map<Route, Audit> audits = new LinkedHashMap<>();
@@ -128,7 +129,9 @@ public final class LatencyAuditor {
             RouteTable routes,
             Children children,
             FailureHandler failures,
-            TrustRegistry trust) {
+            TrustRegistry trust,
+            FindingTracker findings) {
+        this.findings = findings;
         this.environment = environment;
         this.routes = routes;
         this.children = children;
@@ -239,14 +242,18 @@ public final class LatencyAuditor {
     private boolean concludeAudit(Audit audit, long nowNs) {
         Route route = audit.route;
         long claimedNs = getClaimedNs(route);
+        // What the tightest bound leaves for the route.
         long boundNs = Long.MAX_VALUE;
         for (Path path : route.paths) {
 
             if (path.direction.getPathsRevision() == path.flow.getRevision()
                     && path.direction.getPaths().contains(path)) {
-                boundNs = Math.min(boundNs, path.flow.getSpec().getMaxLatencyUs() * NS_PER_US);
+                long remainingUs = path.flow.getSpec().getMaxLatencyUs() - findings.getFirstLegLatencyUs(path);
+                boundNs = Math.min(boundNs, remainingUs * NS_PER_US);
             }
         }
+        // A route with the claimed latency is not at fault, however slow a first leg is.
+        boundNs = Math.max(boundNs, claimedNs);
         if (audit.delaysNs.isEmpty() || !route.isInUse()) {
             return audit.probeCount >= MAX_UNANSWERED_COUNT || !route.isInUse();
         }
@@ -258,7 +265,8 @@ public final class LatencyAuditor {
             return audit.probeCount >= MAX_PROBE_COUNT || (isFast && !isImpaired);
         }
         long measuredNs = quartileNs - SPREAD_MULTIPLE * (audit.getQuartileNs(3) - audit.getQuartileNs(1));
-        if (measuredNs > claimedNs) {
+        // Blame needs a wider margin than a move: the latency of a whole path.
+        if (route.paths.stream().anyMatch(path -> measuredNs > path.getRecord().getLatencyUs() * NS_PER_US)) {
             slowRouteCount++;
             attribution.recordDelay(route, nowNs);
         }
@@ -273,7 +281,8 @@ public final class LatencyAuditor {
     /** A path's latency includes its first leg, which the probe skips. */
     private static long getClaimedNs(Route route) {
         return route.paths.stream()
-                .mapToLong(path -> path.getRecord().getLatencyUs() * NS_PER_US)
+                .mapToLong(path ->
+                        (path.getRecord().getLatencyUs() - path.getRecord().getFirstLegLatencyUs()) * NS_PER_US)
                 .min()
                 .orElse(Long.MAX_VALUE);
     }

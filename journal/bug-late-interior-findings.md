@@ -1,0 +1,19 @@
+# Interior faults were found late or never
+
+**Found by** model-made fault tests, on Open vSwitch.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Random loss of 1% at 20 packets a second was never found. | 20 s with fewer than three losses discarded all evidence. | A series ends only after enough packets to show 0.2%, or five minutes. |
+| Beside a flapping link, total loss stayed `ok` for 61 s. | Each flap postponed every round by 10 s. | Postponement has a budget of 10 s, which each round raises by 250 ms. |
+| Total loss on a switch's only link took 45 s. | Lost tokens counted only if both switches passed others. | There, four count if the port counters lack them too. |
+| An interior cable in a boundary port raised no miscabling alarm. | That port dropped the token, as did an access port. | Both send it to the leader, through a meter. |
+| A port with `no-forward` or `no-receive` showed `ok`. | Only `OFPPC_PORT_DOWN` was read. | Each of the three takes a port down. |
+| A working flow showed `down`, `access_port_down`. | The finding outlived the switch's connection and the domain's session. | It becomes `unknown` then. |
+
+**Cost.** One entry for each boundary port, and one entry and one meter on each switch with an endpoint. A port that is blocked in one direction counts as down in both.
+
+**Still open.** A switch that drops a local flow's packets although its tables are correct: no counter follows that flow's meter. OpenFlow cannot show whether BFD is on.
+
+**Tests.** `LinkDetectorTest.provesRandomLossOfFewPackets`, `BlockedPortTest`, and in `InteriorVerificationTest`: `flappingLinkDoesNotDelayTheDetectionOfAnother`,
+`totalLossOnTheOnlyLinkOfASwitchIsFound`, `interiorCableInABoundaryOrAccessPortIsMiscabled`, `accessPortThatCannotBeReportedIsUnknown`.

@@ -1,0 +1,20 @@
+# A flow above its latency bound stayed `ok`
+
+**Found by** model-made fault tests, on Open vSwitch.
+
+**Symptom.** With a bound of 60 ms, a flow took 81 ms: 40 ms on its first leg, declared or in excess, and 40 ms on a boundary link. With a bound of 175 ms, another took 191 ms on
+one interior link. Neither moved.
+
+**Cause.** The audit compared a probe's time, which omits the first leg, with the whole bound. A link's excess was up to an eighth too low, because the pings that bound a token's
+time grew by that factor. And a verdict ignored changes of up to a quarter. The first report named only the last of these two.
+
+**Fix.** A path's record has its first leg's latency, and the audit adds that and the leg's reported excess. A region tells how much of a leg is its prefix. Pings for an overdue token are
+at most 2 ms or one step apart, and consecutive around the previous arrival. A verdict follows the last eight samples, once all differ from it by 0.5 ms.
+
+**Cost.** New fields in `PathRecord` and `HeldLeg`. A path that an older release stored, or that was adopted after a loss of state, counts its first leg's declared latency as 0 until it is replaced.
+A late token costs more pings.
+
+**Still open.** The audit subtracts four interquartile ranges, so it misses a delay that varies widely, and is slow on a saturated machine. A smaller multiple would
+move flows whenever machines are busy. Latency on all links of one switch still looks like a slow control processor to its domain, which leaves local flows and first legs unprotected.
+
+**Tests.** `LatencyAuditTest.firstLegCountsTowardsTheBound`, `InteriorVerificationTest.flowLeavesALinkThatIsSlightlyTooSlow`.
