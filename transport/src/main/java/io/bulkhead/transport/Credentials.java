@@ -1,8 +1,10 @@
 package io.bulkhead.transport;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.DelegatingSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
@@ -145,10 +148,19 @@ public final class Credentials implements AutoCloseable {
     }
 
     private SslContext buildContext(SslContextBuilder builder, Predicate<Identity> isAllowed) throws SSLException {
-        return builder.sslProvider(SslProvider.OPENSSL)
+        SslContext context = builder.sslProvider(SslProvider.OPENSSL)
                 .protocols(PROTOCOLS)
                 .trustManager(createTrustManager(isAllowed))
                 .build();
+        return new DelegatingSslContext(context) {
+            @Override
+            protected void initEngine(SSLEngine engine) {}
+
+            @Override
+            protected void initHandler(SslHandler handler) {
+                sessions.addHandler(handler);
+            }
+        };
     }
 
     private SSLContext buildJdkContext(Provider provider, TrustManager... trustManagers) throws SSLException {

@@ -8,7 +8,11 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.StringValue;
 import io.bulkhead.protocol.Connection;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -19,6 +23,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,6 +89,38 @@ final class CredentialsTest {
         network.authority.issueCredentials(CHILD, List.of(), network.getDirectory(CHILD));
         network.server.awaitConnection().send(StringValue.of("welcome"));
         await().until(() -> client.messages.contains("welcome"));
+    }
+
+    /** A protocol without heartbeats, such as OpenFlow on a follower, never touches a closed TLS engine. */
+    @Test
+    void revocationClosesAnIdleSocket() throws Exception {
+        Identity replica = new Identity(Role.CONTROLLER, "north", "north-2");
+        Credentials server = network.issueCredentials(replica);
+        SslContext context = server.createServerContext(peer -> true);
+        Channel listener = network.createTransport(server)
+                .createServerBootstrap()
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline().addLast(context.newHandler(channel.alloc()));
+                    }
+                })
+                .bind(Address.LOOPBACK, 0)
+                .sync()
+                .channel();
+        try (SSLSocket socket = (SSLSocket) network.issueCredentials(CHILD)
+                .createJdkContext(peer -> true)
+                .getSocketFactory()
+                .createSocket(Address.LOOPBACK, ((InetSocketAddress) listener.localAddress()).getPort())) {
+            socket.setSoTimeout(15_000);
+            socket.startHandshake();
+
+            network.authority.revokeCertificates(
+                    issued -> issued.getSubjectX500Principal().equals(CHILD.toSubject()));
+            network.authority.copyRevocations(network.getDirectory(replica));
+
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
     }
 
     @Test
