@@ -16,6 +16,7 @@ import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.Wire;
+import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,28 @@ class RegionRecoveryTest {
     private final Simulation simulation = Simulation.start(
             scheduler, createChain(), Map.of("a", "west", "b", "west", "c", "east"), liar, ParentMode.MODEL);
     private final Group region = simulation.cluster().getGroup("west");
+
+    @Test
+    void disksFromAnUnfinishedRecoveryReuseNoPathVersion() {
+        ChainFixture chain =
+                new ChainFixture(Conditions.FAST, Map.of("a", "west", "b", "west", "c", "west"), "200 a b c d");
+        Group region = chain.cluster.getGroup("west");
+        FlowSpec.Builder flow = chain.createFlow("a", "b");
+        chain.putFlow(flow, 1_000);
+        chain.cluster.getGroup("c").injectFault(Group.Fault.KILL, 60 * SECOND_NS, true);
+        region.loseDisks(false, SECOND_NS);
+        chain.runForMs(6_000);
+        region.saveBackup();
+
+        List<Long> versions = new ArrayList<>();
+        for (int bandwidthKbps : List.of(200, 300)) {
+            FlowSpec added = chain.putFlow(chain.createFlow("a", "b").setBandwidthKbps(bandwidthKbps), 2_000);
+            versions.add(chain.getRecord(added).getPaths(0).getVersion());
+            region.loseDisks(true, SECOND_NS);
+            chain.runForMs(6_000);
+        }
+        assertThat(versions).doesNotHaveDuplicates();
+    }
 
     @Test
     void counterOfALostRoundIsNotRelayed() {

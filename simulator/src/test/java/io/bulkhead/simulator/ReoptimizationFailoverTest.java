@@ -15,6 +15,7 @@ import io.bulkhead.simulator.cluster.Group;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,8 +25,8 @@ class ReoptimizationFailoverTest {
     private final ChainFixture fixture = new ChainFixture("200 a b e", "900 a c e");
 
     @ParameterizedTest
-    @CsvSource({"false, 0", "true, 0", "false, 1200", "true, 1200"})
-    void newLeaderFinishesAnAcceptedReoptimization(boolean namesFlows, long failureDelayMs) {
+    @CsvSource({"false, 0, b", "true, 0, a", "false, 1200, e", "true, 1200, b"})
+    void newLeaderFinishesAnAcceptedReoptimization(boolean namesFlows, long failureDelayMs, String lateDomain) {
         fixture.cutLink("a-b");
         List<FlowSpec> flows = IntStream.range(0, FLOW_COUNT)
                 .mapToObj(unused -> fixture.putFlow(fixture.createFlow("a", "e"), 0))
@@ -43,7 +44,8 @@ class ReoptimizationFailoverTest {
         fixture.runForMs(failureDelayMs);
         assertThat(getProgress().getRemainingCount()).isPositive();
         fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 1_000 * MS, true);
-        fixture.runForMs(8_000);
+        fixture.cluster.getGroup(lateDomain).injectFault(Group.Fault.KILL, 8_000 * MS, true);
+        fixture.runForMs(16_000);
 
         assertThat(flows.stream().filter(flow -> fixture.isRoutedThrough(flow, "b")))
                 .hasSize(FLOW_COUNT);
@@ -51,6 +53,21 @@ class ReoptimizationFailoverTest {
         assertThat(progress.getRemainingCount()).isZero();
         assertThat(progress.getMovedCount() + progress.getUnchangedCount() + progress.getSkippedCount())
                 .isEqualTo(FLOW_COUNT);
+    }
+
+    @Test
+    void flowOfABrieflyAbsentDomainIsExaminedLater() {
+        fixture.cutLink("a-b");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        fixture.repairLink("a-b");
+        fixture.runForMs(3_000);
+
+        fixture.cluster.getGroup("e").injectFault(Group.Fault.KILL, 8_000 * MS, true);
+        sendRequest(GatewayMessage.newBuilder()
+                .setCommand(OperationCommand.newBuilder().setReoptimize(Reoptimize.getDefaultInstance())));
+        fixture.runForMs(16_000);
+
+        assertThat(fixture.isRoutedThrough(flow, "b")).isTrue();
     }
 
     private ReoptimizationProgress getProgress() {

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent;
 
+import com.google.common.collect.Maps;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
@@ -61,6 +62,9 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         long welcomedNs;
         boolean hasSaidHello;
 
+        /** Its Hello was ignored until {@link LogWitnesses#isLogAccepted}. */
+        boolean isWaiting;
+
         Peer(Child child) {
             this.child = child;
         }
@@ -69,6 +73,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private final Environment environment;
     private final Counters counters;
     private final ChildRecords records;
+    private final LogWitnesses witnesses;
     private final BoundaryTopology topology;
     private final LogBatch batch;
     private final Children children;
@@ -87,6 +92,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private final long electedNs;
     private long warmUpEndNs;
     private boolean hasUnwelcomedPeers;
+    private boolean hasWaitingPeers;
 
     /** The children that have answered at the start of a recovery, while no session opens; otherwise null. */
     private @Nullable BitSet surveyedChildren;
@@ -108,6 +114,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         counters = context.counters();
         records = new ChildRecords(context, store);
         children = context.children();
+        witnesses = new LogWitnesses(children.getAll().size());
         network = context.network();
         trust = context.trust();
         this.engine = engine;
@@ -122,6 +129,9 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         long term = environment.getLog().getTerm();
         if (counters.isRestored(term)) {
             markStateLost();
+        } else if (counters.isRecovering()) {
+            // Children accept any log of a recovery, so these disks may be old too.
+            counters.markStateLost(environment.getWallTimeMs(), environment.getRandom());
         }
         counters.markCurrent(term);
         if (counters.isRecovering()) {
@@ -154,6 +164,14 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     /** Applies the first surveys together, since most routes need several. The children then connect again. */
     void advanceRecovery(long nowNs) {
+        if (hasWaitingPeers && witnesses.isLogAccepted(nowNs < warmUpEndNs)) {
+            hasWaitingPeers = false;
+            for (Connection<ParentMessage> connection :
+                    List.copyOf(Maps.filterValues(peers, peer -> peer.isWaiting).keySet())) {
+                peers.remove(connection);
+                connection.close("the other children have accepted the parent's log");
+            }
+        }
         if (surveyedChildren == null) {
             engine.recovery.advanceRecovery(child -> endSession(child, "the parent needs a new survey"), nowNs);
         } else if (surveyedChildren.cardinality() == children.getAll().size() || nowNs >= warmUpEndNs) {
@@ -181,6 +199,8 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         boolean showsLoss = !records.isOverridden(child);
         if (showsLoss && !isRegion()) {
             child.setAlarms(List.of(STATE_LOST));
+            child.markLogRejected();
+            witnesses.recordRejection(child);
             counters.skipLostKeys(environment.getWallTimeMs());
             return;
         }
@@ -292,6 +312,15 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         if (hello.getHasLostState() && isRegion() && !records.isOverridden(child) && !counters.isRecovering()) {
             markStateLost();
             startRecovery();
+            return;
+        }
+        witnesses.recordHello(child, hello.getHasLostState());
+        if (hello.getHasLostState()
+                && !isRegion()
+                && !records.isOverridden(child)
+                && !witnesses.isLogAccepted(nowNs < warmUpEndNs)) {
+            peer.isWaiting = true;
+            hasWaitingPeers = true;
             return;
         }
         if (!engine.recovery.isActive()) {

@@ -46,6 +46,7 @@ public final class Child {
     private @Nullable Session session;
 
     private boolean hasHadSession;
+    private boolean hasRejectedLog;
     private long sessionLostNs;
     private long lastFlowStatusNs;
     private long maxHeapBytes;
@@ -96,6 +97,15 @@ public final class Child {
     /** Until this is true, the child may have rules that this leader's log has lost. */
     public boolean hasHadSession() {
         return hasHadSession;
+    }
+
+    public void markLogRejected() {
+        hasRejectedLog = true;
+    }
+
+    /** Returns whether the child says that the top group has lost state, and so has had no session. */
+    public boolean isRejectingLog() {
+        return hasRejectedLog && !hasHadSession;
     }
 
     public void setSessionLostNs(long sessionLostNs) {

@@ -73,7 +73,6 @@ public final class Operations {
     private final PathExpander expander;
     private final RiskReports risks;
     private final DecisionLog decisions;
-    private boolean isSynchronized;
 
     public Operations(
             ParentContext context,
@@ -97,7 +96,7 @@ public final class Operations {
         drains = new DrainTable(topology, store, context.batch(), children, network);
         mover = engine.mover;
         evacuator = new Evacuator(topology, routes, children, drains, mover, environment.getTimeNs());
-        reoptimizer = new Reoptimizer(context.batch(), flows, children, drains, mover, environment.getTimeNs());
+        reoptimizer = new Reoptimizer(context.batch(), flows, children, drains, mover, environment::getTimeNs);
         dryRuns = new DryRuns(context, this::getAvoidedDomains);
         prober = new FlowProber(environment, children);
         regionQueries = new RegionQueries(environment, topology, children);
@@ -133,9 +132,7 @@ public final class Operations {
     public void runTick(boolean isWarmingUp, long nowNs) {
         mover.beginTick(nowNs);
         evacuator.startMoves(nowNs);
-        // A reoptimization would skip the flows of a child that has not been synchronized yet.
-        isSynchronized |= !isWarmingUp && !engine.hasScheduledFlows();
-        if (isSynchronized) {
+        if (!isWarmingUp) {
             reoptimizer.startMoves(nowNs);
         }
 

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +37,18 @@ final class Synchronizer {
     private final FailureHandler failures;
     private final PathValidator validator;
 
+    private record Reduction(int domain, Session session, Hop hop, Runnable action) {}
+
     /**
-     * The reductions of hops that wait for the end of a region's warm-up, or null. A hop precedes its commit, so only the
+     * The reductions of hops that wait for the end of the warm-up, or null. A hop precedes its commit, so only the
      * route's source may be able to show that the log has lost that commit.
      */
-    private @Nullable List<Runnable> deferredReductions;
+    private @Nullable List<Reduction> deferredReductions = new ArrayList<>();
+
+    /** The labels whose excess hops begin at a child that rejects the log. A liar can thus keep only routes that cross it. */
+    private final Map<Integer, Child> disputedLabels = new LinkedHashMap<>();
+
+    private final List<Reduction> disputedReductions = new ArrayList<>();
 
     Synchronizer(EngineContext context, Retirer retirer, FailureHandler failures, PathValidator validator) {
         this.validator = validator;
@@ -47,29 +56,63 @@ final class Synchronizer {
         this.retirer = retirer;
         this.failures = failures;
         routes = context.parent.routes();
-        deferredReductions = context.parent.topology().getInventory().hasOutsideDomain() ? new ArrayList<>() : null;
     }
 
     void endWarmUp() {
         if (deferredReductions != null) {
-            deferredReductions.forEach(Runnable::run);
+            deferredReductions.forEach(reduction ->
+                    routes.getLingeringLabels().remove(reduction.hop().getRouteLabel()));
+            deferredReductions.forEach(this::noteDispute);
+            deferredReductions.forEach(this::runReduction);
             deferredReductions = null;
         }
     }
 
-    private void reduceHop(int domain, Session session, Runnable reduction) {
+    private void reduceHop(int domain, Session session, Hop hop, Runnable action) {
+        Reduction reduction = new Reduction(domain, session, hop, action);
         if (deferredReductions == null) {
-            reduction.run();
+            noteDispute(reduction);
+            runReduction(reduction);
+        } else {
+            deferredReductions.add(reduction);
+            // A contingency plan must not be given the label meanwhile.
+            routes.getLingeringLabels().add(hop.getRouteLabel());
+        }
+    }
+
+    private void noteDispute(Reduction reduction) {
+        BoundaryTopology topology = context.parent.topology();
+        int exit = topology.findExit(reduction.domain(), reduction.hop().getEntryPort());
+        Child upstream = exit < 0 ? null : context.children.getChild(topology.getToDomain(exit));
+        int label = reduction.hop().getRouteLabel();
+        if (upstream != null && upstream.isRejectingLog() && disputedLabels.putIfAbsent(label, upstream) == null) {
+            routes.getLingeringLabels().add(label);
+        }
+    }
+
+    private void runReduction(Reduction reduction) {
+        if (context.children.findSession(reduction.domain()) != reduction.session()) {
             return;
         }
-        deferredReductions.add(() -> {
-            if (context.children.findSession(domain) == session) {
-                reduction.run();
-            }
-        });
+        if (disputedLabels.containsKey(reduction.hop().getRouteLabel())) {
+            disputedReductions.add(reduction);
+        } else {
+            reduction.action().run();
+        }
+    }
+
+    /** {@code child} has accepted the log after all, as a released liar does. */
+    private void endDisputes(Child child) {
+        Set<Integer> labels = Maps.filterValues(disputedLabels, child::equals).keySet();
+        labels.forEach(routes.getLingeringLabels()::remove);
+        labels.clear();
+        List<Reduction> reductions = List.copyOf(disputedReductions);
+        disputedReductions.clear();
+        reductions.forEach(this::runReduction);
     }
 
     void synchronize(Child child, Session session, Hello hello, long nowNs) {
+        endDisputes(child);
         DomainRecovery recovery = new DomainRecovery(context, child, session, hello);
         int hopCount = synchronizeHops(child, session, hello, recovery, nowNs);
         synchronizeFlows(child, session, recovery, nowNs);
@@ -113,6 +156,7 @@ final class Synchronizer {
                 reduceHop(
                         child.number,
                         session,
+                        hop,
                         () -> context.hops.removeUnknownHop(child.number, session, hop, context.parent.getTimeNs()));
             }
         }
@@ -134,7 +178,7 @@ final class Synchronizer {
             failures.failRoute(route, nowNs);
         } else if (deferredReductions != null
                 && Objects.requireNonNull(actual).getRateKbps() > expected.getRateKbps()) {
-            reduceHop(domain, session, () -> context.paths.markChanged(route));
+            reduceHop(domain, session, actual, () -> context.paths.markChanged(route));
         } else if (!Objects.equals(expected, actual) && !hasUnsurveyedPath(route)) {
             session.getOutbox().addHops(context.retainedHops.addExcess(domain, expected));
         }
