@@ -42,7 +42,12 @@ record AdminHandler(Tier tier, Leadership leadership, Replica replica)
         ApplyInventory apply = request.getApplyInventory();
         if (term == null) {
             reply.accept(AdminReply.newBuilder().setNotLeader(true));
-        } else if (!request.hasApplyInventory() || apply.getInventory().equals(term.inventory())) {
+        } else if (!request.hasApplyInventory()) {
+            confirmInventory(
+                    term,
+                    body -> reply.accept(
+                            body.addAllDrainedIds(tier.getInventoryRules().listDrainedIds(replica.readContents()))));
+        } else if (apply.getInventory().equals(term.inventory())) {
             confirmInventory(term, reply);
         } else {
             String refusal = findRefusal(term.inventory(), apply);

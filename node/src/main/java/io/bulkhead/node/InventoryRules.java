@@ -4,14 +4,17 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.InventoryUsage;
 import io.bulkhead.controller.domain.DomainCleanup;
+import io.bulkhead.controller.domain.DomainTable;
 import io.bulkhead.controller.domain.DomainUsage;
 import io.bulkhead.controller.parent.ParentCleanup;
 import io.bulkhead.controller.parent.ParentUsage;
+import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.deployment.administration.ApplyInventory;
 import io.bulkhead.deployment.inventory.InventoryChange;
 import io.bulkhead.deployment.inventory.InventoryDiff;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
+import io.bulkhead.protocol.DrainList;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import java.util.BitSet;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether a group may change its inventory. */
 enum InventoryRules {
     /** For the parent or a region. */
-    PARENT {
+    PARENT(LogBatch.DRAIN_TABLE) {
         @Override
         List<InventoryChange> compareInventories(ByteString previous, ByteString next)
                 throws InvalidProtocolBufferException {
@@ -44,8 +47,16 @@ enum InventoryRules {
         long getRevision(ByteString inventory) throws InvalidProtocolBufferException {
             return ParentInventory.parseFrom(inventory).getRevision();
         }
+
+        @Override
+        ByteString setRevision(ByteString inventory, long revision) throws InvalidProtocolBufferException {
+            return ParentInventory.parseFrom(inventory).toBuilder()
+                    .setRevision(revision)
+                    .build()
+                    .toByteString();
+        }
     },
-    DOMAIN {
+    DOMAIN(DomainTable.DOMAIN_TABLE_DRAINS_VALUE) {
         @Override
         List<InventoryChange> compareInventories(ByteString previous, ByteString next)
                 throws InvalidProtocolBufferException {
@@ -68,6 +79,14 @@ enum InventoryRules {
         }
 
         @Override
+        ByteString setRevision(ByteString inventory, long revision) throws InvalidProtocolBufferException {
+            return DomainInventory.parseFrom(inventory).toBuilder()
+                    .setRevision(revision)
+                    .build()
+                    .toByteString();
+        }
+
+        @Override
         List<Write> listChangeWrites(ByteString present, ByteString next, StoreContents store)
                 throws InvalidProtocolBufferException {
             BitSet changedLinks = new BitSet();
@@ -80,6 +99,12 @@ enum InventoryRules {
 
     private static final int MAX_LISTED_CONFLICTS = 20;
 
+    private final int drainTable;
+
+    InventoryRules(int drainTable) {
+        this.drainTable = drainTable;
+    }
+
     abstract List<InventoryChange> compareInventories(ByteString previous, ByteString next)
             throws InvalidProtocolBufferException;
 
@@ -90,6 +115,15 @@ enum InventoryRules {
             throws InvalidProtocolBufferException;
 
     abstract long getRevision(ByteString inventory) throws InvalidProtocolBufferException;
+
+    abstract ByteString setRevision(ByteString inventory, long revision) throws InvalidProtocolBufferException;
+
+    List<String> listDrainedIds(StoreContents store) {
+        return store.getTable(drainTable).values().stream()
+                .flatMap(value -> LogBatch.parseValue(DrainList.parser(), value).getDrainsList().stream())
+                .map(drain -> drain.getElement().getId())
+                .toList();
+    }
 
     /** Returns the writes that belong in one batch with {@code next}. */
     List<Write> listChangeWrites(ByteString present, ByteString next, StoreContents store)
@@ -107,7 +141,7 @@ enum InventoryRules {
             List<InventoryChange> disruptive = compareInventories(present, apply.getInventory()).stream()
                     .filter(InventoryChange::isDisruptive)
                     .toList();
-            if (disruptive.isEmpty() && apply.getMovedIdsCount() == 0) {
+            if (disruptive.isEmpty()) {
                 return null;
             }
             InventoryUsage usage = readUsage(present, store.get());
@@ -116,14 +150,7 @@ enum InventoryRules {
                     .limit(MAX_LISTED_CONFLICTS)
                     .map(InventoryChange::toString)
                     .collect(Collectors.joining("; "));
-            if (!conflicts.isEmpty()) {
-                return "flows still use the elements of: " + conflicts;
-            }
-            usage.drainedIds().retainAll(apply.getMovedIdsList());
-            return usage.drainedIds().isEmpty()
-                    ? null
-                    : "the drains of " + usage.drainedIds()
-                            + " would end, since these pass to another group; undrain them, apply, and drain them again";
+            return conflicts.isEmpty() ? null : "flows still use the elements of: " + conflicts;
         } catch (InvalidProtocolBufferException e) {
             return "the inventory is malformed: " + e.getMessage();
         }

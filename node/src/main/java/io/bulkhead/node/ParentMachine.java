@@ -90,6 +90,9 @@ final class ParentMachine implements StateMachine, PeerHandler<AdminRequest, Adm
         String refusal =
                 isChange ? InventoryRules.PARENT.findRefusal(inventory, apply, generation::readContents) : null;
         AdminReply.Builder reply = AdminReply.newBuilder().setRequestId(request.getRequestId());
+        if (!request.hasApplyInventory()) {
+            reply.addAllDrainedIds(InventoryRules.PARENT.listDrainedIds(generation.readContents()));
+        }
         if (refusal != null) {
             connection.send(reply.setRefusal(refusal).build());
         } else if (!isChange || apply.getDryRun()) {

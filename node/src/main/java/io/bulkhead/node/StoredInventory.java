@@ -83,6 +83,10 @@ final class StoredInventory {
     synchronized ByteString selectNewest(@Nullable ByteString stored) throws InvalidProtocolBufferException {
         ByteString inventory =
                 stored == null ? newest : BytesValue.parseFrom(stored).getValue();
+        // Earlier releases stored no revision. The one in use gets the first, so that it outranks their backups.
+        if (stored != null && rules.getRevision(inventory) == 0 && rules.getRevision(newest) == 0) {
+            inventory = rules.setRevision(inventory, 1);
+        }
         if (!inventory.equals(newest) && rules.getRevision(inventory) >= rules.getRevision(newest)) {
             newest = inventory;
             isFileStale = true;

@@ -73,7 +73,7 @@ final class NetworkUpdateTest {
 
     NetworkUpdateTest(@TempDir Path root) throws IOException {
         this.root = root;
-        Inventories split = splitNetwork(EXTRA_LINKS.formatted(2, "duct"));
+        Inventories split = splitNetwork(NETWORK.formatted(EXTRA_LINKS.formatted(2, "duct")));
         master = Deployment.create(
                 root.resolve("master"),
                 Hierarchy.TWO_TIERS,
@@ -156,32 +156,63 @@ final class NetworkUpdateTest {
         await().atMost(Duration.ofMinutes(1)).untilAsserted(this::assertHostsHaveMasterInventories);
     }
 
-    /** The private SRLG would become shared, and its drain would miss the boundary link. It stands for a drain that follows the check. */
+    @Test
+    void drainedSrlgCannotPassToTheParent() throws IOException {
+        try (NetworkUpdate update = planUpdate(EXTRA_LINKS.formatted(3, "bridge"))) {
+            assertThatThrownBy(update::check).hasMessageContaining("the drains of [bridge] in group north would end");
+        }
+    }
+
+    @Test
+    void drainedSrlgCannotPassToTheParentInTwoUpdates() throws IOException {
+        applyFile(NETWORK.formatted("").replace(", \"bridge\"", ""));
+
+        assertThatThrownBy(() -> applyNetwork(EXTRA_LINKS.formatted(3, "bridge")))
+                .hasMessageContaining("the drains of [bridge] in group north would end");
+    }
+
+    @Test
+    void drainedSrlgCannotLeaveARemovedDomain() {
+        assertThatThrownBy(() -> applyFile(NETWORK.formatted("").replace("north", "south")))
+                .hasMessageContaining("the drains of [bridge] in group north would end");
+    }
+
     @Test
     void refusalAfterTheCheckIsRolledBack() throws IOException {
         ParentInventory first = readParent(master);
-        try (NetworkUpdate update = planUpdate(EXTRA_LINKS.formatted(3, "bridge"))) {
+        try (NetworkUpdate update = planUpdate(EXTRA_LINKS.formatted(3, "duct"))) {
+            update.check();
+            applyFile(NETWORK.formatted(EXTRA_LINKS.formatted(2, "duct")).replace("ring-2", "ring-4"));
+
             assertThatThrownBy(() -> update.apply(HostList.createLoopback(HostList.DEFAULT_FIRST_PORT)))
-                    .hasMessageContaining("group north refuses the change: the drains of [bridge] would end");
+                    .hasMessageContaining("group north refuses the change");
         }
 
         assertThat(readParent(master).toBuilder().clearRevision().build()).isEqualTo(first);
         await().atMost(Duration.ofMinutes(1)).untilAsserted(this::assertHostsHaveMasterInventories);
     }
 
-    private Inventories splitNetwork(String extraLinks) throws IOException {
-        Path file = Files.writeString(root.resolve("network.json"), NETWORK.formatted(extraLinks));
-        return Inventories.split(NetworkFile.read(file), new Random(1));
+    private Inventories splitNetwork(String json) throws IOException {
+        return Inventories.split(
+                NetworkFile.read(Files.writeString(root.resolve("network.json"), json)), new Random(1));
     }
 
     private NetworkUpdate planUpdate(String extraLinks) throws IOException {
+        return planFile(NETWORK.formatted(extraLinks));
+    }
+
+    private NetworkUpdate planFile(String json) throws IOException {
         NetworkUpdate update = new NetworkUpdate(master);
-        update.planNetwork(splitNetwork(extraLinks), Hierarchy.TWO_TIERS, Set.of());
+        update.planNetwork(splitNetwork(json), Hierarchy.TWO_TIERS, Set.of());
         return update;
     }
 
     private void applyNetwork(String extraLinks) throws IOException {
-        try (NetworkUpdate update = planUpdate(extraLinks)) {
+        applyFile(NETWORK.formatted(extraLinks));
+    }
+
+    private void applyFile(String json) throws IOException {
+        try (NetworkUpdate update = planFile(json)) {
             update.check();
             update.apply(HostList.createLoopback(HostList.DEFAULT_FIRST_PORT));
         }

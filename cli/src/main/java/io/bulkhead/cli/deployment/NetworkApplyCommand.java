@@ -63,8 +63,8 @@ final class NetworkApplyCommand implements Callable<Integer> {
                     .forEach((group, changes) -> changes.forEach(change -> output.println(group + ": " + change)));
             update.getNewDomainIds().forEach(domain -> output.println(domain + ": write its directories"));
             update.getUncheckedDomainIds()
-                    .forEach(domain -> output.println("Warning: " + domain
-                            + " did not answer. It is assumed to have the network that was last applied."));
+                    .forEach(domain -> output.println(
+                            "Warning: " + domain + " did not answer, so its network and its drains were not checked."));
             printMissingContracts(update, deployment, output);
             update.check();
             if (isConfirmed) {

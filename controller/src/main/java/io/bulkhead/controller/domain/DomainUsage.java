@@ -8,7 +8,6 @@ import io.bulkhead.controller.InventoryUsage;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
-import io.bulkhead.protocol.DrainList;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.replication.StoreContents;
@@ -53,8 +52,6 @@ public final class DomainUsage {
                 usage.switches().set(link.getSwitchB());
             }
         }
-        StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_DRAINS, DrainList.parser())
-                .forEach(usage::addDrains);
         return usage;
     }
 

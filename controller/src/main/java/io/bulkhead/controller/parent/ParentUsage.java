@@ -6,7 +6,6 @@ import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
-import io.bulkhead.protocol.DrainList;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.InheritedRouteRecord;
 import io.bulkhead.protocol.PathRecord;
@@ -46,9 +45,6 @@ public final class ParentUsage {
                     LogBatch.parseValue(InheritedRouteRecord.parser(), value).getRoute());
         }
         addActivatedEntries(usage, topology, store);
-        for (ByteString value : store.getTable(LogBatch.DRAIN_TABLE).values()) {
-            usage.addDrains(LogBatch.parseValue(DrainList.parser(), value));
-        }
         return usage;
     }
 

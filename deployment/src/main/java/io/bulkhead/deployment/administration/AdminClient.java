@@ -1,6 +1,5 @@
 package io.bulkhead.deployment.administration;
 
-import com.google.protobuf.ByteString;
 import io.bulkhead.attestation.QuorumClient;
 import io.bulkhead.attestation.QuorumProtocol;
 import io.bulkhead.deployment.AdministratorConfig;
@@ -59,7 +58,7 @@ final class AdminClient implements AutoCloseable, ConnectionListener<AdminReply,
         }
     }
 
-    ByteString fetchInventory(Duration timeout) throws IOException {
+    AdminReply fetchInventory(Duration timeout) throws IOException {
         return callLeader(AdminRequest.newBuilder().setGetInventory(GetInventory.getDefaultInstance()), timeout);
     }
 
@@ -90,7 +89,7 @@ final class AdminClient implements AutoCloseable, ConnectionListener<AdminReply,
         credentials.close();
     }
 
-    private ByteString callLeader(AdminRequest.Builder body, Duration timeout) throws IOException {
+    private AdminReply callLeader(AdminRequest.Builder body, Duration timeout) throws IOException {
         AdminRequest request = body.setRequestId(++lastRequestId).build();
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         try {
@@ -101,7 +100,7 @@ final class AdminClient implements AutoCloseable, ConnectionListener<AdminReply,
                     if (reply.hasRefusal()) {
                         throw new RefusalException(config.group(), reply.getRefusal());
                     }
-                    return reply.getInventory();
+                    return reply;
                 }
             }
         } catch (InterruptedException e) {

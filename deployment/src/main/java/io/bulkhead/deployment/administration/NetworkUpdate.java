@@ -2,6 +2,7 @@ package io.bulkhead.deployment.administration;
 
 import static io.bulkhead.transport.Identity.PARENT_GROUP;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.DomainBoundary;
@@ -9,7 +10,6 @@ import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.ProcessNames;
-import io.bulkhead.deployment.inventory.DrainableElements;
 import io.bulkhead.deployment.inventory.InventoryChange;
 import io.bulkhead.deployment.inventory.InventoryDiff;
 import io.bulkhead.deployment.inventory.InventoryNumbers;
@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +49,7 @@ public final class NetworkUpdate implements AutoCloseable {
     private static final String INCOMPLETE_HINT = "; the change is applied in part, so repeat this command";
 
     /** {@code rollback} is {@code expected} with a revision above that of {@code inventory}. */
-    private record Step(
-            String group, MessageLite expected, MessageLite inventory, MessageLite rollback, List<String> leavingIds) {}
+    private record Step(String group, MessageLite expected, MessageLite inventory, MessageLite rollback) {}
 
     private final Deployment deployment;
     private final Map<String, AdminClient> clients = new HashMap<>();
@@ -60,8 +58,10 @@ public final class NetworkUpdate implements AutoCloseable {
     private final Map<String, MessageLite> unchangedInventories = new LinkedHashMap<>();
     private final List<String> uncheckedDomains = new ArrayList<>();
 
-    /** The IDs of the new network's switches, links and SRLGs. */
-    private final Set<String> elementIds = new HashSet<>();
+    private final DrainCheck drainCheck = new DrainCheck();
+
+    /** By group, of those that have answered. */
+    private final Map<String, List<String>> drainedIds = new HashMap<>();
 
     private final List<DomainInventory> newDomains = new ArrayList<>();
     private final List<String> externalDomains = new ArrayList<>();
@@ -88,21 +88,15 @@ public final class NetworkUpdate implements AutoCloseable {
         Predicate<String> isExternal = id -> !deployment.hasGroup(id)
                 && (newExternalDomains.contains(id) || Files.exists(deployment.getBoundaryFile(id)));
         for (DomainInventory domain : split.domains()) {
-            addElementIds(domain);
             if (deployment.hasGroup(domain.getId())) {
                 // All clients connect at once.
                 getClient(domain.getId());
             }
         }
-        // A drain of a shared SRLG is stored at the top, so the SRLG stays shared while a domain may have links in it.
-        boolean hasExternalDomain =
-                split.domains().stream().map(DomainInventory::getId).anyMatch(isExternal);
         ParentInventory latest = InventoryNumbers.collectElements(latestByGroup.values());
         flat = InventoryNumbers.renumberParent(
                 InventoryNumbers.retainSharedSrlgs(
-                        deployment.replaceExternalContracts(split.parent(), isExternal),
-                        latest,
-                        id -> hasExternalDomain || elementIds.contains(id)),
+                        deployment.replaceExternalContracts(split.parent(), isExternal), latest),
                 latest);
         hierarchy
                 .splitInventory(flat)
@@ -116,15 +110,39 @@ public final class NetworkUpdate implements AutoCloseable {
             DomainBoundary boundary = DomainBoundary.extract(flat, id, hierarchy.getParentGroup(id), List.of());
             if (deployment.hasGroup(id)) {
                 planDomain(domain, boundary);
-            } else if (isExternal.test(id)) {
+                continue;
+            }
+            drainCheck.addChange(Set.of(), DrainCheck.collectIds(domain));
+            if (isExternal.test(id)) {
                 externalDomains.add(id);
             } else {
                 newDomains.add(InventoryNumbers.renumberDomain(domain, domain, boundary));
             }
         }
+        for (String id : flat.getRemovedDomainsList()) {
+            addDrainsOfRemovedDomain(id);
+        }
+    }
+
+    private void addDrainsOfRemovedDomain(String id) throws IOException {
+        if (!deployment.hasGroup(id)
+                || !drainCheck.isAnyGained(DrainCheck.collectIds(DomainInventory.parseFrom(readLastApplied(id))))) {
+            return;
+        }
+        if (fetchIfRunning(id) == null) {
+            uncheckedDomains.add(id);
+        } else {
+            addDrains(id, Set.of());
+        }
+    }
+
+    private void addDrains(String group, Set<String> nextIds) {
+        drainCheck.addDrains(group, Objects.requireNonNull(drainedIds.get(group)), nextIds);
     }
 
     private void planParent(String group, ParentInventory running, long latestRevision, ParentInventory split) {
+        drainCheck.addChange(DrainCheck.collectIds(running), DrainCheck.collectIds(split));
+        addDrains(group, DrainCheck.collectIds(split));
         ParentInventory.Builder next = split.toBuilder().setRevision(latestRevision);
         if (group.equals(PARENT_GROUP)) {
             next.addAllRemovedDomains(flat.getRemovedDomainsList());
@@ -141,15 +159,13 @@ public final class NetworkUpdate implements AutoCloseable {
                         group,
                         running,
                         next.setRevision(latestRevision + 1).build(),
-                        running.toBuilder().setRevision(latestRevision + 2).build(),
-                        subtractIds(DrainableElements.collectIds(running), DrainableElements.collectIds(split))),
+                        running.toBuilder().setRevision(latestRevision + 2).build()),
                 InventoryDiff.compare(running, split));
     }
 
     /** Plans the update of one domain. If the last update gave it this inventory already, it may be down. */
     public void planDomain(DomainInventory split, DomainBoundary boundary) throws IOException {
         String id = split.getId();
-        addElementIds(split);
         DomainInventory applied = DomainInventory.parseFrom(readLastApplied(id));
         DomainInventory running =
                 InventoryNumbers.renumberDomain(split, applied, boundary).equals(applied)
@@ -157,11 +173,15 @@ public final class NetworkUpdate implements AutoCloseable {
                         : fetchDomainInventory(id);
         if (running == null) {
             uncheckedDomains.add(id);
-            unchangedInventories.put(id, applied);
             return;
         }
         DomainInventory next = InventoryNumbers.renumberDomain(
                 split, applied.getRevision() > running.getRevision() ? applied : running, boundary);
+        drainCheck.addChange(DrainCheck.collectIds(running), DrainCheck.collectIds(next));
+        if (!deployment.hasGroup(PARENT_GROUP)) {
+            drainCheck.addChange(DrainCheck.collectBoundaryIds(running), DrainCheck.collectBoundaryIds(next));
+        }
+        addDrains(id, DrainCheck.collectIds(next));
         if (next.equals(running)) {
             unchangedInventories.put(id, running);
             return;
@@ -171,26 +191,30 @@ public final class NetworkUpdate implements AutoCloseable {
                         id,
                         running,
                         next.toBuilder().setRevision(next.getRevision() + 1).build(),
-                        running.toBuilder().setRevision(next.getRevision() + 2).build(),
-                        subtractIds(DrainableElements.collectIds(running), DrainableElements.collectIds(next))),
+                        running.toBuilder().setRevision(next.getRevision() + 2).build()),
                 InventoryDiff.compare(running, next));
     }
 
     public DomainInventory fetchDomainInventory(String domain) throws IOException {
-        return DomainInventory.parseFrom(getClient(domain).fetchInventory(AdminClient.TIMEOUT));
+        return DomainInventory.parseFrom(fetchInventory(domain, AdminClient.TIMEOUT));
+    }
+
+    private ByteString fetchInventory(String group, Duration timeout) throws IOException {
+        AdminReply reply = getClient(group).fetchInventory(timeout);
+        drainedIds.put(group, reply.getDrainedIdsList());
+        return reply.getInventory();
     }
 
     private @Nullable DomainInventory fetchIfRunning(String domain) throws IOException {
-        AdminClient client = getClient(domain);
         try {
-            return DomainInventory.parseFrom(client.fetchInventory(remainingTimeout));
+            return DomainInventory.parseFrom(fetchInventory(domain, remainingTimeout));
         } catch (ConnectException e) {
             remainingTimeout = MIN_FETCH_TIMEOUT;
             return null;
         }
     }
 
-    /** Returns the domains that did not answer, and that the last update gave their inventory already. */
+    /** Returns the domains that did not answer, and need no change. */
     public List<String> getUncheckedDomainIds() {
         return Collections.unmodifiableList(uncheckedDomains);
     }
@@ -210,10 +234,12 @@ public final class NetworkUpdate implements AutoCloseable {
         return Contracts.listUncoveredChildren(flat);
     }
 
-    /** Throws if a group would refuse its change. */
+    /** Throws if a drain would end, or a group would refuse its change. */
     public void check() throws IOException {
+        drainCheck.checkDrains();
         for (Step step : steps) {
-            getClient(step.group).applyInventory(createRequest(step).setDryRun(true));
+            getClient(step.group)
+                    .applyInventory(createRequest(step.expected, step.inventory).setDryRun(true));
         }
     }
 
@@ -222,7 +248,7 @@ public final class NetworkUpdate implements AutoCloseable {
         for (int index = 0; index < steps.size(); index++) {
             Step step = steps.get(index);
             try {
-                applyInventory(step.group, createRequest(step), step.inventory);
+                applyInventory(step.group, createRequest(step.expected, step.inventory), step.inventory);
             } catch (RefusalException e) {
                 rollBack(index, e);
                 throw e;
@@ -259,12 +285,6 @@ public final class NetworkUpdate implements AutoCloseable {
         writeCopies(group, inventory);
     }
 
-    private ApplyInventory.Builder createRequest(Step step) {
-        return createRequest(step.expected, step.inventory)
-                .addAllMovedIds(
-                        step.leavingIds.stream().filter(elementIds::contains).toList());
-    }
-
     private static ApplyInventory.Builder createRequest(MessageLite expected, MessageLite inventory) {
         return ApplyInventory.newBuilder()
                 .setExpectedInventory(expected.toByteString())
@@ -289,16 +309,6 @@ public final class NetworkUpdate implements AutoCloseable {
         return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
     }
 
-    private static List<String> subtractIds(Set<String> previous, Set<String> next) {
-        return previous.stream().filter(id -> !next.contains(id)).toList();
-    }
-
-    private void addElementIds(DomainInventory domain) {
-        elementIds.addAll(DrainableElements.collectIds(domain));
-        domain.getPortsList().forEach(port -> elementIds.add(port.getLinkId()));
-        domain.getSharedSrlgsList().forEach(srlg -> elementIds.add(srlg.getId()));
-    }
-
     @Override
     public void close() {
         clients.values().forEach(AdminClient::close);
@@ -306,7 +316,7 @@ public final class NetworkUpdate implements AutoCloseable {
 
     /** A region's number and its ports' far ends derive from its domains' numbers, so its members cannot change. */
     private Map<String, ParentInventory> fetchParentInventories() throws IOException {
-        ParentInventory top = ParentInventory.parseFrom(getClient(PARENT_GROUP).fetchInventory(AdminClient.TIMEOUT));
+        ParentInventory top = ParentInventory.parseFrom(fetchInventory(PARENT_GROUP, AdminClient.TIMEOUT));
         Map<String, String> regionIds = new HashMap<>();
         for (DomainEntry child : top.getDomainsList()) {
             child.getMemberDomainsList().forEach(domain -> regionIds.put(domain, child.getId()));
@@ -323,7 +333,7 @@ public final class NetworkUpdate implements AutoCloseable {
         }
         Map<String, ParentInventory> inventories = new HashMap<>(Map.of(PARENT_GROUP, top));
         for (String region : hierarchy.listRegions()) {
-            inventories.put(region, ParentInventory.parseFrom(getClient(region).fetchInventory(AdminClient.TIMEOUT)));
+            inventories.put(region, ParentInventory.parseFrom(fetchInventory(region, AdminClient.TIMEOUT)));
         }
         return inventories;
     }

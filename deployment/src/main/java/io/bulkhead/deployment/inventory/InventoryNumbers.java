@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -182,13 +181,12 @@ public final class InventoryNumbers {
         return all.build();
     }
 
-    /** Returns {@code split} with the shared SRLGs of {@code previous} that it lacks, and {@code isRetained} accepts. */
-    public static ParentInventory retainSharedSrlgs(
-            ParentInventory split, ParentInventory previous, Predicate<String> isRetained) {
+    /** Returns {@code split} with the shared SRLGs of {@code previous} too. One stays shared, so that its drain keeps its effect. */
+    public static ParentInventory retainSharedSrlgs(ParentInventory split, ParentInventory previous) {
         ParentInventory.Builder extended = split.toBuilder();
         Set<String> ids = new HashSet<>(indexSrlgIds(split.getSharedSrlgsList()).values());
         for (SharedSrlg srlg : previous.getSharedSrlgsList()) {
-            if (isRetained.test(srlg.getId()) && ids.add(srlg.getId())) {
+            if (ids.add(srlg.getId())) {
                 extended.addSharedSrlgs(srlg.toBuilder().setNumber(extended.getSharedSrlgsCount()));
             }
         }
