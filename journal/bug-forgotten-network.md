@@ -12,10 +12,13 @@ did not ask the domain.
 controller starts with the higher revision of the file and the store, so an older backup does not undo a change either. The command asks every
 group, and repairs one that differs.
 
+Earlier releases stored no revision. At first such an inventory won every tie with the file, and a model-made tester undid a change with a backup of
+0.3.0. The inventory that is in use at the upgrade now gets revision 1.
+
 A parent replica that missed a change, and then takes part in a restore, starts with another inventory than the others. It counts as the one
 faulty replica until the next generation reads the inventory from the store.
 
 **Cost.** `network apply` waits 5 s for a domain that is down and should be unchanged, and 0.5 s for each further one. It then warns and goes on.
 
 **Tests.** `NetworkUpdateTest.networkOutlastsAnOlderBackupAndEmptyDisks` and `repeatedUpdateRepairsADomainWithOldDirectories`;
-`NetworkChangeTest.backupWithRemovedElementsIsRestored`.
+`StoredInventoryTest`; `NetworkChangeTest.backupWithRemovedElementsIsRestored`.

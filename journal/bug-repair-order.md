@@ -1,0 +1,24 @@
+# Flows of low priority were restored before those of high priority
+
+**Found by** a model-made tester, on real processes.
+
+**Symptom.** After a cut that left too little capacity, flows of priority 0 were restored and one of priority 7 was refused. A domain restored one wide flow
+where eight narrow ones fitted.
+
+**Causes and fixes.**
+
+| Cause | Fix |
+| --- | --- |
+| Only a plan's first entries were sorted, and a later one got what was left. An overcommitted plan dropped its latest entries. | A later entry that lacks capacity evicts the less urgent entries through the full links and domains, which are planned again after it. Overcommitment drops the least urgent. |
+| A domain repaired its own flows at once, before the parent's requests arrived. | A local repair waits if its links could not also carry the more urgent traffic that the failure displaced. Each request of the parent has its rank, and the domain routes its waiting flows in between. |
+| A domain's queue had no bandwidth classes. | It has the parent's. |
+
+**Rejected designs.** A fixed delay of local repairs lets the parent's flows of lower priority take their capacity. Rebuilding a plan for each late refusal
+would leave the largest risk without one for seconds.
+
+**Limits.** One refusal evicts at most 2,048 entries, and none for being wider at the same priority. A region's repairs of its own flows do not wait for
+those of the top group.
+
+**Cost.** A local repair that competes for capacity waits up to 1 s while the domain has a session. The effect on the reroute time of a large cut was not measured.
+
+**Test.** `RepairOrderTest`.

@@ -1,0 +1,20 @@
+# One disconnected switch closed a boundary link to every flow
+
+**Found by** two model-made testers, on real processes with Open vSwitch: as a control run that never installed its flow, and as an outage after two
+neighbouring switches failed together.
+
+**Symptom.** An ingress switch was disconnected, and one of its paths failed. The boundary link that the path left by became `unconfirmed`, and other
+flows were refused as `no_path` until the switch returned.
+
+**Cause.** The switch may go on sending on such a stale path, whose capacity the parent has freed. The domain did not know the link's capacity, so it
+closed the port.
+
+**Fix.** The Welcome gives each port's capacity. The domain adds up all reservations that leave by a port, stale ones included, and closes it only when
+they exceed the capacity. The closed port had two further effects, which are kept by other means: a plan activates nothing on a port with stale paths, and a
+route that gets a stale path's label again is failed.
+
+**Limit.** An overbooked port stays closed until its stale paths end, also to a flow that would fit, since the parent would offer the same path again.
+
+**Cost.** New fields in the Welcome and in a retiring path's record.
+
+**Tests.** `StalePathTest`, `StaleLabelTest`.
