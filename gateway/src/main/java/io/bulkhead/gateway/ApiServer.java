@@ -106,7 +106,6 @@ final class ApiServer extends VerticleBase {
         JsonNode document = readOpenApiDocument();
         PrometheusRegistry registry = new PrometheusRegistry();
         RevokedTokens revokedTokens = new RevokedTokens(revocationFile, config.name(), parent);
-        parent.setTokenListener(revokedTokens::mergeTokens);
         Tokens tokens = new Tokens(config.tokens(), parent, revokedTokens, clock);
         ChangeSender sender = new ChangeSender(vertx, parent);
         EventStreams events = new EventStreams(vertx, parent, tokens);

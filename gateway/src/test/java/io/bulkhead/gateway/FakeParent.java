@@ -105,6 +105,10 @@ final class FakeParent implements Environment, LeaderLog {
         }
     }
 
+    synchronized void addChildRevocations(List<Long> fingerprints) {
+        access.addChildRevocations(0, fingerprints);
+    }
+
     synchronized void setFeeding(boolean value) {
         isFeeding = value;
         sendFeed();

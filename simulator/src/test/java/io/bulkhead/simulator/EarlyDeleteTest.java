@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +10,10 @@ import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Host;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delete stays pending while its ingress switch still forwards the flow. */
 class EarlyDeleteTest {
@@ -37,5 +40,30 @@ class EarlyDeleteTest {
         fixture.runForMs(10_000);
         assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.DELETED);
         assertThat(fixture.isForwarding(flow)).isFalse();
+    }
+
+    /** A fence blocks only interior links, and the next domain fails before it has removed its hop. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void fencedSwitchDeliversNoDeletedFlowThroughItsOwnBoundaryPort() {
+        ChainFixture fixture = new ChainFixture("200 a b");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "b").setSource(getEndpointId("a", 1)), 2_000);
+        fixture.fabric.getEndpointSwitch(flow.getSource()).getHost().setIsolated(true);
+        fixture.cutLink("a");
+        fixture.runForMs(20_000);
+        fixture.liar.getScript("b").commandFilter = commands -> {
+            if (commands.getHopsCount() > 0) {
+                fixture.cluster.getGroup("b").injectFault(Group.Fault.KILL, 60 * SECOND_NS, true);
+            }
+            return commands.toBuilder().clearHops().build();
+        };
+        fixture.cutLink("a-b");
+        fixture.runForMs(1_000);
+        fixture.repairLink("a-b");
+
+        fixture.deleteFlow(flow, 5_000);
+
+        assertThat(fixture.isForwarding(flow) && fixture.getRecord(flow).getState() == FlowState.DELETED)
+                .isFalse();
     }
 }

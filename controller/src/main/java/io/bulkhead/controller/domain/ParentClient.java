@@ -60,8 +60,8 @@ final class ParentClient implements Uplink.Child {
     }
 
     @Override
-    public void writeRecord(UplinkRecord record) {
-        context.pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_SESSION, 0, record));
+    public void writeRecord(long key, UplinkRecord record) {
+        context.pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_SESSION, key, record));
     }
 
     @Override

@@ -33,6 +33,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,6 +91,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     private final Map<Connection<ParentMessage>, Peer> peers = new LinkedHashMap<>();
     private final long electedNs;
+    private BiConsumer<Child, Hello> helloListener = (child, hello) -> {};
     private long warmUpEndNs;
     private boolean hasUnwelcomedPeers;
     private boolean hasWaitingPeers;
@@ -137,6 +139,16 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         if (counters.isRecovering()) {
             startRecovery();
         }
+    }
+
+    /** {@code listener} also gets a Hello that opens no session. */
+    void setHelloListener(BiConsumer<Child, Hello> listener) {
+        helloListener = listener;
+    }
+
+    /** Returns whether a recovery still waits for its first surveys. */
+    boolean isSurveying() {
+        return surveyedChildren != null;
     }
 
     private boolean isRegion() {
@@ -309,6 +321,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         peer.hasSaidHello = true;
         long nowNs = environment.getTimeNs();
         endSession(child, "term " + hello.getChildTerm() + " replaces it");
+        helloListener.accept(child, hello);
         if (hello.getHasLostState() && isRegion() && !records.isOverridden(child) && !counters.isRecovering()) {
             markStateLost();
             startRecovery();

@@ -220,8 +220,8 @@ public final class Region implements Uplink.Child {
     }
 
     @Override
-    public void writeRecord(UplinkRecord record) {
-        context.batch().put(LogBatch.PARENT_TERM_TABLE, 0, record);
+    public void writeRecord(long key, UplinkRecord record) {
+        context.batch().put(LogBatch.PARENT_TERM_TABLE, key, record);
     }
 
     @Override

@@ -10,8 +10,11 @@ import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.StaleWelcome;
+import io.bulkhead.protocol.TokenFingerprints;
 import io.bulkhead.protocol.UplinkRecord;
 import io.bulkhead.protocol.Welcome;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,12 +26,15 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
     /** The parent's log position is logged this often, and with each Commands that changes a rule. */
     private static final long POSITION_LOG_INTERVAL_NS = 1_000_000_000;
 
+    private static final long POSITION_KEY = 0;
+    private static final long REVOKED_TOKENS_KEY = 1;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Uplink.class);
 
     /** What differs between a domain and a region. */
     public interface Child {
         /** Adds {@code record} to the next batch. */
-        void writeRecord(UplinkRecord record);
+        void writeRecord(long key, UplinkRecord record);
 
         /** Runs {@code action} once all changes so far are durable. */
         void runWhenDurable(Runnable action);
@@ -49,6 +55,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
     private final Environment environment;
     private final Child child;
     private final UplinkRecord.Builder record = UplinkRecord.newBuilder();
+    private final Set<Long> revokedTokens = new LinkedHashSet<>();
     private boolean isRecordDirty;
     private long writtenAtNs;
     private @Nullable ParentSession session;
@@ -59,7 +66,8 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
     }
 
     public void restoreRecord(UplinkRecord stored) {
-        record.mergeFrom(stored);
+        revokedTokens.addAll(stored.getRevokedTokensList());
+        record.mergeFrom(stored).clearRevokedTokens();
     }
 
     /** Ends the session of a child that has replaced a part of its state. */
@@ -72,7 +80,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
     private void writeRecord() {
         isRecordDirty = false;
         writtenAtNs = environment.getTimeNs();
-        child.writeRecord(record.build());
+        child.writeRecord(POSITION_KEY, record.build());
     }
 
     public @Nullable ParentSession findOpenSession() {
@@ -147,8 +155,20 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         }
         open.receivedSequence = commands.getSequence();
         recordLogPosition(commands);
+        recordRevokedTokens(commands);
         child.onCommandsReceived(commands);
         open.getQueuedCommands().add(commands);
+    }
+
+    private void recordRevokedTokens(Commands commands) {
+        if (revokedTokens.addAll(commands.getRevokedTokensList())) {
+            while (revokedTokens.size() > TokenFingerprints.MAX_COUNT) {
+                revokedTokens.remove(revokedTokens.iterator().next());
+            }
+            child.writeRecord(
+                    REVOKED_TOKENS_KEY,
+                    UplinkRecord.newBuilder().addAllRevokedTokens(revokedTokens).build());
+        }
     }
 
     private void recordLogPosition(Commands commands) {
@@ -182,6 +202,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         current.reportedAtNs = nowNs;
         Hello.Builder hello = Hello.newBuilder()
                 .setHasLostState(record.getMayBeStale())
+                .addAllRevokedTokens(revokedTokens)
                 .setMaxHeapBytes(environment.getMaxHeapBytes())
                 .setParentTerm(current.parentTerm)
                 .setChildTerm(environment.getLog().getTerm());

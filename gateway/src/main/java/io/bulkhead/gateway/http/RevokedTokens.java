@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.TokenFingerprints;
 import io.bulkhead.protocol.TokenRecord;
 import io.bulkhead.protocol.TokenSet;
 import io.bulkhead.transport.PrivateFiles;
@@ -13,9 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,9 +50,15 @@ public final class RevokedTokens {
         savedCount = tokensByHash.size();
     }
 
-    /** Saves the revocations that only the parent has, and sends it those that it lacks. */
-    public void mergeTokens(TokenSet parentTokens) {
+    /** Saves the revocations that only the parent or its children have, and sends the parent those that it lacks. */
+    public void mergeTokens(TokenSet parentTokens, List<TokenRecord> configuredTokens) {
         addRevokedTokens(parentTokens);
+        Set<Long> lostRevocations = new HashSet<>(parentTokens.getLostRevocationsList());
+        Stream.concat(configuredTokens.stream(), parentTokens.getTokensList().stream())
+                .filter(token -> lostRevocations.contains(TokenFingerprints.computeFingerprint(token)))
+                .forEach(token -> tokensByHash.put(
+                        token.getSecretHash(),
+                        token.toBuilder().setRevoked(true).build()));
         if (savedCount < tokensByHash.size()) {
             saveTokens();
         }
@@ -94,7 +103,7 @@ public final class RevokedTokens {
     private void sendRevocation(TokenRecord token) {
         Caller.Builder caller = Caller.newBuilder()
                 .setAddress(gatewayName)
-                .setIdempotencyKey(token.getSecretHash().asReadOnlyByteBuffer().getLong())
+                .setIdempotencyKey(TokenFingerprints.computeFingerprint(token))
                 .setAuditItem(
                         ChangeSender.createAuditItem("token.revoke", token.getName(), "repeated after a restore"));
         parent.sendRequest(GatewayMessage.newBuilder().setPutToken(token).setCaller(caller))

@@ -44,6 +44,8 @@ public final class Tokens {
                 .toList();
         this.parent = parent;
         this.clock = clock;
+        List<TokenRecord> configured = this.configuredTokens;
+        parent.setTokenListener(stored -> revokedTokens.mergeTokens(stored, configured));
     }
 
     public static ByteString hashSecret(String secret) {

@@ -13,6 +13,7 @@ import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.GetOverview;
 import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.Leadership;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Overview;
 import io.bulkhead.protocol.SetQuarantine;
@@ -54,7 +55,7 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
     private final List<GatewayMessage> pendingReleases = new ArrayList<>();
     private @Nullable Connection<GatewayMessage> leader;
     private @Nullable Overview overview;
-    private long leaderTerm;
+    private Leadership leadership = Leadership.getDefaultInstance();
     private long feedSequence;
     private long lastRequestId;
 
@@ -112,6 +113,11 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
         return record == null ? null : record.getState();
     }
 
+    /** Returns the message with which the latest leader announced itself. */
+    public Leadership getLeadership() {
+        return leadership;
+    }
+
     /** Returns the current leader's latest overview. */
     public @Nullable Overview findOverview() {
         return overview;
@@ -153,8 +159,8 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
         Consumer<LeaderMessage> replyHandler = replyHandlers.remove(message.getRequestId());
         if (replyHandler != null) {
             replyHandler.accept(message);
-        } else if (message.hasLeadership() && message.getLeadership().getTerm() >= leaderTerm) {
-            leaderTerm = message.getLeadership().getTerm();
+        } else if (message.hasLeadership() && message.getLeadership().getTerm() >= leadership.getTerm()) {
+            leadership = message.getLeadership();
             leader = connection;
             overview = null;
             Subscribe.Builder subscribe = Subscribe.newBuilder().setAfterSequence(feedSequence);

@@ -152,6 +152,22 @@ public final class AccessServices {
         return tokens.getTokenSet();
     }
 
+    private void broadcastTokenSet() {
+        broadcaster.accept(LeaderMessage.newBuilder().setTokenSet(getTokenSet()).build());
+    }
+
+    /** Returns the fingerprints of the revoked tokens. Later calls only append to the list. */
+    public List<Long> getRevocations() {
+        return tokens.getRevocations();
+    }
+
+    /** Tells the gateways of the revocations that a child keeps and the log has lost, so that they repeat them. */
+    public void addChildRevocations(int child, List<Long> fingerprints) {
+        if (tokens.setChildRevocations(child, fingerprints)) {
+            broadcastTokenSet();
+        }
+    }
+
     /** Adds a record that the change feed publishes to its flow's history. */
     public void recordFlowChange(FlowRecord flow) {
         histories.addChange(flow);
@@ -176,8 +192,7 @@ public final class AccessServices {
         switch (request.getBodyCase()) {
             case PUT_TOKEN -> {
                 reply.setOutcome(tokens.putToken(request.getPutToken()));
-                broadcaster.accept(
-                        LeaderMessage.newBuilder().setTokenSet(getTokenSet()).build());
+                broadcastTokenSet();
             }
             case ACCESS_FAILURE -> {
                 auditLog.appendFailure(request.getAccessFailure());

@@ -1,12 +1,18 @@
 package io.bulkhead.controller.parent.access;
 
 import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.TokenFingerprints;
 import io.bulkhead.protocol.TokenRecord;
 import io.bulkhead.protocol.TokenSet;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** The API's tokens. Gateways authenticate against a copy. */
@@ -19,12 +25,19 @@ final class TokenTable {
     private final Consumer<Write> writer;
     private final Map<String, Entry> entriesByName = new TreeMap<>();
 
+    /** The fingerprints of the revoked entries. It only grows. */
+    private final List<Long> revocations = new ArrayList<>();
+
+    /** By child: the fingerprints in its Hello that were not in {@link #revocations}. */
+    private final Map<Integer, Set<Long>> lostRevocations = new TreeMap<>();
+
     TokenTable(StoreContents contents, Consumer<Write> writer) {
         this.writer = writer;
         AccessTable.TOKENS.getEntries(contents).forEach((key, bytes) -> {
             TokenRecord token = AccessTable.TOKENS.parseValue(TokenRecord.parser(), bytes);
             entriesByName.put(token.getName(), new Entry(key, token));
         });
+        entriesByName.values().forEach(entry -> indexRevocation(entry.token()));
     }
 
     /** Adds a token under a new name, or revokes one. A revocation is final. */
@@ -39,7 +52,29 @@ final class TokenTable {
         long key = stored == null ? entriesByName.size() : stored.key();
         entriesByName.put(token.getName(), new Entry(key, token));
         writer.accept(AccessTable.TOKENS.createWrite(key, token));
+        if (stored == null || !stored.token().equals(token)) {
+            indexRevocation(token);
+        }
         return Outcome.getDefaultInstance();
+    }
+
+    private void indexRevocation(TokenRecord token) {
+        if (token.getRevoked()) {
+            revocations.add(TokenFingerprints.computeFingerprint(token));
+        }
+    }
+
+    List<Long> getRevocations() {
+        return Collections.unmodifiableList(revocations);
+    }
+
+    /** Takes the fingerprints that {@code child} keeps, and returns whether the token set has changed. */
+    boolean setChildRevocations(int child, List<Long> fingerprints) {
+        Set<Long> lost =
+                new TreeSet<>(fingerprints.subList(0, Math.min(fingerprints.size(), TokenFingerprints.MAX_COUNT)));
+        revocations.forEach(lost::remove);
+        // Only a child's first report counts, so a lying child cannot make the parent send token sets at will.
+        return !lost.isEmpty() && lostRevocations.putIfAbsent(child, lost) == null;
     }
 
     boolean isRevoked(String name) {
@@ -50,7 +85,9 @@ final class TokenTable {
     TokenSet getTokenSet() {
         TokenSet.Builder tokenSet = TokenSet.newBuilder();
         entriesByName.values().forEach(entry -> tokenSet.addTokens(entry.token()));
-        return tokenSet.build();
+        return tokenSet.addAllLostRevocations(new TreeSet<>(
+                        lostRevocations.values().stream().flatMap(Set::stream).toList()))
+                .build();
     }
 
     private static Outcome createRejection(Outcome.Code code, TokenRecord token, String detail) {

@@ -33,6 +33,8 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
     private final Consumer<SetQuarantine> quarantines;
     private final AccessServices access;
     private final Set<Connection<LeaderMessage>> connections = new LinkedHashSet<>();
+    private final Set<Connection<LeaderMessage>> waitingConnections = new LinkedHashSet<>();
+    private boolean isOpen = true;
 
     public GatewaySessions(
             Environment environment,
@@ -67,6 +69,24 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
 
     @Override
     public void onConnected(Connection<LeaderMessage> connection, String peerName) {
+        waitingConnections.add(connection);
+        if (isOpen) {
+            openSessions();
+        }
+    }
+
+    /** Makes gateways wait for {@link #openSessions}. */
+    public void deferSessions() {
+        isOpen = false;
+    }
+
+    public void openSessions() {
+        isOpen = true;
+        waitingConnections.forEach(this::openSession);
+        waitingConnections.clear();
+    }
+
+    private void openSession(Connection<LeaderMessage> connection) {
         connections.add(connection);
         Leadership leadership = Leadership.newBuilder()
                 .setTerm(term)
@@ -99,6 +119,7 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
     @Override
     public void onDisconnected(Connection<LeaderMessage> connection) {
         connections.remove(connection);
+        waitingConnections.remove(connection);
         feed.unsubscribe(connection);
     }
 

@@ -24,7 +24,7 @@ public final class LogBatch {
 
     public static final int INHERITED_ROUTE_TABLE = 12;
 
-    /** A region's UplinkRecord, under key 0. */
+    /** A region's UplinkRecords. */
     public static final int PARENT_TERM_TABLE = 13;
 
     public static final int CHILD_TABLE = 14;
