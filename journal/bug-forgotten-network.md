@@ -13,7 +13,8 @@ controller starts with the higher revision of the file and the store, so an olde
 group, and repairs one that differs.
 
 Earlier releases stored no revision. At first such an inventory won every tie with the file, and a model-made tester undid a change with a backup of
-0.3.0. The inventory that is in use at the upgrade now gets revision 1.
+0.3.0. The inventory that is in use at the upgrade now gets revision 1. Only a leader gives it that: a first attempt let followers do so too, and one that was
+replaying its log made an earlier inventory the newest.
 
 A parent replica that missed a change, and then takes part in a restore, starts with another inventory than the others. It counts as the one
 faulty replica until the next generation reads the inventory from the store.

@@ -21,4 +21,4 @@ those of the top group.
 
 **Cost.** A local repair that competes for capacity waits up to 1 s while the domain has a session. The effect on the reroute time of a large cut was not measured.
 
-**Test.** `RepairOrderTest`.
+**Test.** `RepairOrderTest`. Its case of a region's repair is expected to fail.

@@ -17,4 +17,4 @@ route that gets a stale path's label again is failed.
 
 **Cost.** New fields in the Welcome and in a retiring path's record.
 
-**Tests.** `StalePathTest`, `StaleLabelTest`.
+**Tests.** `StalePathTest`, `StaleLabelTest`. `flowThatFitsIsPlacedAfterOneThatDidNot` shows the limit, and is expected to fail.

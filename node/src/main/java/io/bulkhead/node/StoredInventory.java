@@ -62,6 +62,12 @@ final class StoredInventory {
     Contents prepareContents(StoreContents store, LeaderLog log) throws InvalidProtocolBufferException {
         ByteString stored = store.getTable(TABLE).get(KEY);
         ByteString inventory = selectNewest(stored);
+        // Earlier releases stored no revision. The last inventory gets the first, so that it outranks their backups. A
+        // follower cannot do this, since it may not have applied the last one yet.
+        if (stored != null && rules.getRevision(inventory) == 0) {
+            inventory =
+                    selectNewest(BytesValue.of(rules.setRevision(inventory, 1)).toByteString());
+        }
         BytesValue hash = BytesValue.of(ByteString.copyFrom(
                 Hashing.sha256().hashBytes(inventory.asReadOnlyByteBuffer()).asBytes()));
         if (hash.toByteString().equals(store.getTable(TABLE).get(CLEANED_HASH_KEY))) {
@@ -83,10 +89,6 @@ final class StoredInventory {
     synchronized ByteString selectNewest(@Nullable ByteString stored) throws InvalidProtocolBufferException {
         ByteString inventory =
                 stored == null ? newest : BytesValue.parseFrom(stored).getValue();
-        // Earlier releases stored no revision. The one in use gets the first, so that it outranks their backups.
-        if (stored != null && rules.getRevision(inventory) == 0 && rules.getRevision(newest) == 0) {
-            inventory = rules.setRevision(inventory, 1);
-        }
         if (!inventory.equals(newest) && rules.getRevision(inventory) >= rules.getRevision(newest)) {
             newest = inventory;
             isFileStale = true;

@@ -12,11 +12,13 @@ import io.bulkhead.model.network.Switch;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cut leaves too little capacity, which goes to the highest priority and then to the narrowest flows. */
 class RepairOrderTest {
@@ -67,6 +69,22 @@ class RepairOrderTest {
         installFlow(3, source, "e0", DETOUR_KBPS / 2, 2);
 
         assertThat(cutAndListInstalled(3)).containsExactly(first, second);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void repairOfARegionWaitsForAMoreUrgentOneOfTheTopGroup() {
+        NetworkBuilder builder = new NetworkBuilder();
+        Switch first = builder.addDomain("a", 1).get(0);
+        Switch second = builder.addDomain("b", 1).get(0);
+        directLink = builder.addLink(first, second, 100, WIDE_KBPS, List.of());
+        builder.addLink(first, second, 200, DETOUR_KBPS, List.of());
+        builder.addLink(second, builder.addDomain("e", 1).get(0), 100, WIDE_KBPS, List.of());
+        simulation = new ContainmentFixture(builder.build(), Map.of("a", "west", "b", "west", "e", "east")).simulation;
+        installFlow(1, "a0", "e0", DETOUR_KBPS, 7);
+        installFlow(2, "a0", "b0", DETOUR_KBPS, 0);
+
+        assertThat(cutAndListInstalled(2)).containsExactly(1);
     }
 
     /** Domain a has a direct link and a narrow detour between its two switches. They lead to s and to e. */

@@ -11,8 +11,10 @@ import io.bulkhead.model.network.Switch;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Host;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disconnected switch goes on sending a flow whose route has failed, through the only exit of its domain. */
 class StalePathTest {
@@ -21,6 +23,20 @@ class StalePathTest {
     @ParameterizedTest
     @CsvSource({"1000, false, INSTALLED", "1000, true, INSTALLED", "9500, false, REFUSED", "9500, true, REFUSED"})
     void otherFlowsGetTheRestOfTheExit(int bandwidthKbps, boolean hasFailover, FlowState expected) {
+        assertThat(putFlow(failPathOfDisconnectedSwitch(hasFailover), 2, bandwidthKbps))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowThatFitsIsPlacedAfterOneThatDidNot() {
+        ContainmentFixture fixture = failPathOfDisconnectedSwitch(false);
+        putFlow(fixture, 2, 9_500);
+
+        assertThat(putFlow(fixture, 3, 1_000)).isEqualTo(FlowState.INSTALLED);
+    }
+
+    private static ContainmentFixture failPathOfDisconnectedSwitch(boolean hasFailover) {
         NetworkBuilder builder = new NetworkBuilder();
         List<Switch> source = builder.addDomain("a", 2);
         Switch transit = builder.addDomain("b", 1).get(0);
@@ -30,7 +46,9 @@ class StalePathTest {
         String fastLink = builder.addLink(transit, destination, 100, WIDE_KBPS, List.of());
         builder.addLink(transit, destination, 900, WIDE_KBPS, List.of());
         ContainmentFixture fixture = new ContainmentFixture(builder.build());
-        fixture.installFlow(createFlow(1, 1_000));
+        // No other path is within its bound, so the parent keeps nothing reserved for it.
+        fixture.installFlow(
+                createFlow(1, 1_000).toBuilder().setMaxLatencyUs(500).build());
         Host ingress = fixture.simulation.fabric().getSwitch(source.get(0).id()).getHost();
         ingress.closeConnections();
         ingress.setIsolated(true);
@@ -41,12 +59,14 @@ class StalePathTest {
             fixture.simulation.cluster().getGroup("a").injectFault(Group.Fault.KILL, 0, false);
             fixture.runForMs(5_000);
         }
+        return fixture;
+    }
 
-        FlowSpec other = createFlow(2, bandwidthKbps).toBuilder()
+    private static FlowState putFlow(ContainmentFixture fixture, int port, int bandwidthKbps) {
+        FlowSpec other = createFlow(port, bandwidthKbps).toBuilder()
                 .setSource(getEndpointId("a", 1))
                 .build();
         fixture.putFlow(other, 5_000);
-
-        assertThat(fixture.getRecord(other).getState()).isEqualTo(expected);
+        return fixture.getRecord(other).getState();
     }
 }
