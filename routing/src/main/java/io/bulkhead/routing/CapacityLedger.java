@@ -1,10 +1,6 @@
 package io.bulkhead.routing;
 
-import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.Supplier;
 
 /** The unreserved capacity of each directed interior link. It admits nothing itself: a residual may be negative. */
 public final class CapacityLedger {
@@ -40,29 +36,6 @@ public final class CapacityLedger {
 
     public void release(Leg leg, long bandwidthKbps) {
         reserve(leg, -bandwidthKbps);
-    }
-
-    /**
-     * Runs {@code action} with {@code credits} counted as free. Other flows' moves can make a residual negative, which
-     * takes nothing from a credit.
-     */
-    <T> T runWithCredits(List<Reservation> credits, Supplier<T> action) {
-        Int2LongMap savedResidualsKbps = new Int2LongArrayMap();
-        for (Reservation credit : credits) {
-            for (int link : credit.leg().links) {
-                if (residualsKbps[link] > -EXCLUSION_KBPS / 2) {
-                    savedResidualsKbps.putIfAbsent(link, residualsKbps[link]);
-                    residualsKbps[link] = Math.max(0, residualsKbps[link]) + credit.bandwidthKbps();
-                }
-            }
-        }
-        try {
-            return action.get();
-        } finally {
-            for (Int2LongMap.Entry saved : savedResidualsKbps.int2LongEntrySet()) {
-                residualsKbps[saved.getIntKey()] = saved.getLongValue();
-            }
-        }
     }
 
     public long getResidualKbps(int directedLink) {

@@ -40,8 +40,8 @@ final class RelatedPathRules {
         return link -> {
             long requiredKbps = Ints.contains(heldLinks, link ^ 1) ? 0 : bandwidthKbps;
             return Ints.contains(heldLinks, link)
-                    || (RequestFactory.computeAvailableKbps(residualKbps, forwardPaths, link) >= requiredKbps
-                            && RequestFactory.computeAvailableKbps(residualKbps, reversePaths, link ^ 1)
+                    || (residualKbps[link] + RequestFactory.sumCreditsKbps(forwardPaths, link) >= requiredKbps
+                            && residualKbps[link ^ 1] + RequestFactory.sumCreditsKbps(reversePaths, link ^ 1)
                                     >= requiredKbps);
         };
     }

@@ -33,12 +33,7 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
         }
         return link -> residualKbps[link] >= bandwidthKbps
                 || Ints.contains(heldLinks, link)
-                || computeAvailableKbps(residualKbps, creditedPaths, link) >= bandwidthKbps;
-    }
-
-    /** Other flows' moves can make a residual negative, which takes nothing from a flow's own reservation. */
-    static long computeAvailableKbps(long[] residualKbps, List<PathRecord> creditedPaths, int directedLink) {
-        return Math.max(0, residualKbps[directedLink]) + sumCreditsKbps(creditedPaths, directedLink);
+                || residualKbps[link] + sumCreditsKbps(creditedPaths, link) >= bandwidthKbps;
     }
 
     static long sumCreditsKbps(List<PathRecord> paths, int directedLink) {

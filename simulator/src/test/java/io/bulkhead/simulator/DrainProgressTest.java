@@ -50,7 +50,7 @@ class DrainProgressTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void flowsMoveTogetherOverLinksThatTheyFill(boolean isBidirectional) {
+    void flowsMoveOverLinksThatTheyFill(boolean isBidirectional) {
         Simulation simulation = startSimulation();
         List<FlowSpec> flows = IntStream.rangeClosed(1, 20)
                 .mapToObj(port -> createFlow(port, WIDE_KBPS / 20).toBuilder()

@@ -48,6 +48,9 @@ final class Evacuator {
     private final Map<Flow, Failure> failures = new HashMap<>();
     private long nextScanNs;
 
+    /** Since the last scan. */
+    private boolean hasMovedFlow;
+
     Evacuator(
             BoundaryTopology topology,
             RouteTable routes,
@@ -76,6 +79,12 @@ final class Evacuator {
             drains.sendSharedSrlgs();
             Set<Flow> found = drains.getSelection().findFlows(routes, children);
             failures.keySet().retainAll(found);
+            if (hasMovedFlow) {
+                // A move reserves twice on the links that both its paths cross, which leaves no room for other moves
+                // meanwhile.
+                hasMovedFlow = false;
+                failures.values().removeIf(failure -> failure.refusal().getReason() == RefusalReason.NO_CAPACITY);
+            }
             candidates.addAll(found);
         }
         while (!candidates.isEmpty() && mover.canStartMove()) {
@@ -112,6 +121,7 @@ final class Evacuator {
             long delayNs = Math.min(MAX_RETRY_DELAY_NS, SCAN_INTERVAL_NS << Math.min(count - 1, 8));
             failures.put(move.flow, new Failure(move.refusal, count, startNs + delayNs));
         }
+        hasMovedFlow |= move.hasNewPaths();
     }
 
     /** Returns why {@link #startMoves} skips the flow, unless that is only for now. */
