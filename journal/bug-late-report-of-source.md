@@ -7,7 +7,9 @@
 **Cause.** The parent believed a source's report of a failed route however late, since a source never selects that route again. But a source reports ahead of its log. Its leader was
 deposed in between, and the next one kept the path.
 
-**Fix.** A source's late report is treated like any other: the parent asks again, and moves the flows make-before-break if no answer comes.
+**Fix.** After a source's late report the parent asks again. It removes the route if the same session answers, and moves the flows make-before-break if none does.
+
+**Failed attempt.** Believing only the answer, as for a transit domain. A source forgets a route with its last path, so the answer omitted it, and shut flows stayed `ok` (basic seed 118).
 
 **Cost.** One more round trip before a route is removed after a late report.
 

@@ -110,16 +110,16 @@ public final class FailureReports {
 
     /** {@code route} must cross {@code child}, whose word counts for no other. */
     public void onRouteFailed(Child child, Route route, boolean isCurrent, long nowNs) {
-        // A source may only be passing on what a domain downstream said. It reports ahead of its log, so after a late
-        // report its next leader may still use the route.
+        // A source may only be passing on what a domain downstream said.
         int index = route.findDomainIndex(child.number);
-        applyReport(
-                child,
-                route,
-                index,
-                index == 0 ? route.links.length : Math.min(index + 1, route.links.length),
-                isCurrent,
-                nowNs);
+        int toIndex = index == 0 ? route.links.length : Math.min(index + 1, route.links.length);
+        applyReport(child, route, index, toIndex, isCurrent, nowNs);
+        Session session = child.getSession();
+        if (index == 0 && route.isInUse() && session != null) {
+            // The reporting leader has given the route up for good, and will not name it again. It reports ahead of its
+            // log, though, so its successor may still use the route.
+            session.runWhenApplied(() -> applyReport(child, route, index, toIndex, true, parent.getTimeNs()));
+        }
     }
 
     private void applyReport(Child child, Route route, int fromIndex, int toIndex, boolean isCertain, long nowNs) {
