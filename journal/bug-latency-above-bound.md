@@ -11,7 +11,7 @@ time grew by that factor. And a verdict ignored changes of up to a quarter. The 
 **Fix.** A path's record has its first leg's latency, and the audit adds that and the leg's reported excess. A region tells how much of a leg is its prefix. Pings for an overdue token are
 at most 2 ms or one step apart, and consecutive around the previous arrival. A verdict follows the last eight samples, once all differ from it by 0.5 ms.
 
-**Cost.** New fields in `PathRecord` and `HeldLeg`. A path that an older release stored, or that was adopted after a loss of state, counts its first leg's declared latency as 0 until it is replaced.
+**Cost.** New fields in `PathRecord`, `HeldLeg` and `LegProperties`. A path that an older release stored counts its first leg's declared latency as 0 until it is replaced.
 A late token costs more pings.
 
 **Still open.** The audit subtracts four interquartile ranges, so it misses a delay that varies widely, and is slow on a saturated machine. A smaller multiple would

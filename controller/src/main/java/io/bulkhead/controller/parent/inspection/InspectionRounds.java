@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.inspection;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.UnsignedInts;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.operations.PathPart;
@@ -148,6 +149,10 @@ final class InspectionRounds {
             LegProperties leg =
                     Objects.requireNonNull(round.queries().get(visit.domain())).getProperties(visit.leg());
             latencyUs += Integer.toUnsignedLong(leg.getLatencyUs());
+            if (visit.link() == PathPart.NO_LINK) {
+                int firstLegUs = topology.isRegion(visit.domain()) ? leg.getFirstLegLatencyUs() : leg.getLatencyUs();
+                joined.setFirstLegLatencyUs(UnsignedInts.min(firstLegUs, leg.getLatencyUs(), Integer.MAX_VALUE));
+            }
             leg.getSharedSrlgsList().stream()
                     .limit(MAX_SRLGS_PER_LEG)
                     .mapToInt(Integer::intValue)

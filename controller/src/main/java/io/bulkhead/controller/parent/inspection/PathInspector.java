@@ -195,7 +195,7 @@ public final class PathInspector {
         for (int index = 0; index < paths.size(); index++) {
             Path path = paths.get(index);
             LegProperties actual = results.get(index);
-            engine.validator.correctPath(path, actual.getLatencyUs(), actual.getSharedSrlgsList());
+            engine.validator.correctPath(path, actual);
             actual.getBottlenecksList().forEach(bottleneck -> current.loads.addPath(path, bottleneck));
         }
     }

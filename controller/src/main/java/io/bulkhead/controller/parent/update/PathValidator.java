@@ -7,6 +7,7 @@ import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.LegProperties;
 import io.bulkhead.protocol.PathRecord;
 import java.util.List;
 import java.util.SortedSet;
@@ -20,8 +21,10 @@ public final class PathValidator {
         this.context = context;
     }
 
-    /** The path has at least {@code latencyUs} and {@code sharedSrlgs}. */
-    public void correctPath(Path path, int latencyUs, List<Integer> sharedSrlgs) {
+    /** The path has at least the latency and the shared SRLGs of {@code actual}. */
+    public void correctPath(Path path, LegProperties actual) {
+        int latencyUs = actual.getLatencyUs();
+        List<Integer> sharedSrlgs = actual.getSharedSrlgsList();
         PathRecord record = path.getRecord();
         if (path.getState() != PathState.LIVE
                 || (latencyUs <= record.getLatencyUs()
@@ -34,6 +37,7 @@ public final class PathValidator {
                 path,
                 record.toBuilder()
                         .setLatencyUs(Math.max(latencyUs, record.getLatencyUs()))
+                        .setFirstLegLatencyUs(Math.max(actual.getFirstLegLatencyUs(), record.getFirstLegLatencyUs()))
                         .clearSharedSrlgs()
                         .addAllSharedSrlgs(allSrlgs)
                         .build());
