@@ -9,10 +9,10 @@ way. The software switch kept its counters, so no test saw it.
 
 **Fix.** The leader reads the meter directly before and after each modification, and adds the first reading to all later counts if the second is lower. Packets between
 that reading and the modification would look lost. So the count still restarts if the two readings are more than 1 ms apart on the switch's clock, if the switch caches its counters,
-or if the modification is one of a meter's first four in large batches, which are not read. The software switch now restarts its counters too.
+or in a large batch before the leader has seen that switch restart a counter. Tests can have the software switch restart its counters too.
 
 **Rejected.** A second meter that is never modified: a packet may pass only two. The entry's own counter: it includes dropped packets, and Open vSwitch updates it late.
 
-**Cost.** None: the readings existed, and have only moved next to their modification.
+**Cost.** On a switch that restarts its counters, two reads for each modification, also in a reroute.
 
 **Tests.** `CounterRestartTest`, `DetectionTest.rateChangesDoNotHideALinkThatLosesOnePacketIn`.

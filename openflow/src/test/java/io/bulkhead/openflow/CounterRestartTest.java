@@ -31,6 +31,10 @@ class CounterRestartTest {
     private final TestReplica replica = new TestReplica(domain);
     private final DataPlane dataPlane = replica.startTerm(1);
 
+    CounterRestartTest() {
+        domain.switches.forEach(device -> device.getTables().enableMeterCounterRestarts());
+    }
+
     /** The other hops make each batch large, so the first four changes are not measured. */
     @ParameterizedTest
     @ValueSource(ints = {0, 40})
@@ -41,6 +45,26 @@ class CounterRestartTest {
                 .containsExactlyElementsOf(LongStream.range(0, 6)
                         .mapToObj(index -> counts.get(0) + PACKETS_PER_CHANGE * index)
                         .toList());
+    }
+
+    @Test
+    void firstLargeBatchIsReadOnceARestartHasBeenSeen() {
+        long packetCount = readCountsAfterChanges(0).get(9) + PACKETS_PER_CHANGE;
+
+        for (long reservedKbps : List.of(100L, 200L)) {
+            for (int index = 1; index <= 40; index++) {
+                dataPlane.putHop(
+                        FIRST_BOUNDARY, ROUTE + index, BULK, QueueModel.getHopLimit(reservedKbps, BULK), START);
+            }
+            dataPlane.putHop(FIRST_BOUNDARY, ROUTE, BULK, QueueModel.getHopLimit(reservedKbps, BULK), START);
+            dataPlane.flush(() -> {});
+            domain.runEvents();
+        }
+        dataPlane.requestHopCounters(11, null);
+        domain.runEvents();
+
+        assertThat(replica.countersByRound.get(11L))
+                .contains(new DataPlane.HopCounter(FIRST_BOUNDARY, ROUTE, packetCount));
     }
 
     @Test

@@ -120,6 +120,7 @@ class DetectionTest {
     @ValueSource(ints = {1, 10})
     void rateChangesDoNotHideALinkThatLosesOnePacketIn(int packetCount) {
         ChainFixture fixture = new ChainFixture(DIAMOND);
+        fixture.fabric.getSwitches().forEach(node -> node.getTables().enableMeterCounterRestarts());
         FlowSpec flow = fixture.startFlow("a", "e");
         FlowSpec.Builder changing = fixture.createFlow("a", "e");
         fixture.repeatTask(

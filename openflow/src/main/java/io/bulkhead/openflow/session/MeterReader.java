@@ -23,6 +23,9 @@ final class MeterReader {
 
     private final BooleanSupplier hasLiveCounters;
 
+    /** The switch has been seen to restart a counter. An unread restart can look like loss, so each modification is read. */
+    private boolean restartsCounters;
+
     MeterReader(BooleanSupplier hasLiveCounters) {
         this.hasLiveCounters = hasLiveCounters;
     }
@@ -30,7 +33,8 @@ final class MeterReader {
     /** {@code messages} are those of {@code changes}. */
     void sendChanges(SwitchSession session, ChangeSet changes, List<byte[]> messages) {
         Long2ObjectMap<MeteredRule> measuredRulesById = new Long2ObjectOpenHashMap<>();
-        changes.selectMeasuredRules().forEach(rule -> measuredRulesById.put(rule.getMeterId(), rule));
+        (restartsCounters ? changes.getModifiedRules() : changes.selectMeasuredRules())
+                .forEach(rule -> measuredRulesById.put(rule.getMeterId(), rule));
         if (receiversByXid.size() + 2 * measuredRulesById.size() > MAX_READ_COUNT) {
             measuredRulesById.clear();
         }
@@ -62,6 +66,8 @@ final class MeterReader {
         Consumer<MeterStatistics> collector = statistics -> {
             readings.add(new Reading(statistics));
             if (readings.size() == 2) {
+                restartsCounters |=
+                        readings.get(1).packetCount() < readings.get(0).packetCount();
                 offsetReceiver.accept(readings.get(0), readings.get(1));
             }
         };

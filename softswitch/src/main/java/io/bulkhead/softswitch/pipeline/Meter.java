@@ -61,7 +61,7 @@ public final class Meter {
         configure(meterMod, nowNs);
     }
 
-    /** As on Open vSwitch, a modification fills the bucket and restarts the counters. */
+    /** As on Open vSwitch, a modification fills the bucket. */
     void configure(byte[] meterMod, long nowNs) throws OpenFlowException {
         checkBand(meterMod);
         int newFlags = Bytes.readU16(meterMod, FLAGS_OFFSET);
@@ -83,6 +83,9 @@ public final class Meter {
         burstSize = newBurstSize;
         capacity = (double) (hasBurst ? burstSize : rate);
         tokens = capacity;
+    }
+
+    void restartCounters() {
         packetCount = 0;
         byteCount = 0;
         droppedPacketCount = 0;

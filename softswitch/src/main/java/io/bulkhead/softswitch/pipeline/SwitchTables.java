@@ -49,6 +49,7 @@ public final class SwitchTables {
     private final int[] maxEntryCountsByTable = new int[TABLE_COUNT];
     private final Listener listener;
     private int entryCount;
+    private boolean restartsMeterCounters;
 
     /** {@code maxEntryCount} limits the entries of all flow tables together. */
     public SwitchTables(int maxEntryCount, int maxMeterCount, Listener listener) {
@@ -57,6 +58,11 @@ public final class SwitchTables {
         this.listener = listener;
         Arrays.fill(maxEntryCountsByTable, maxEntryCount);
         Arrays.setAll(flowTables, FlowTable::new);
+    }
+
+    /** Imitates Open vSwitch, which restarts a meter's counters at each modification. */
+    public void enableMeterCounterRestarts() {
+        restartsMeterCounters = true;
     }
 
     public FlowTable getFlowTable(int tableId) {
@@ -258,7 +264,13 @@ public final class SwitchTables {
         long meterId = Bytes.readU32(meterMod, Meter.ID_OFFSET);
         switch (Bytes.readU16(meterMod, Meter.COMMAND_OFFSET)) {
             case ADD_METER -> meters.add(meterId, meterMod, nowNs);
-            case MODIFY_METER -> meters.getMeter(meterId).configure(meterMod, nowNs);
+            case MODIFY_METER -> {
+                Meter meter = meters.getMeter(meterId);
+                meter.configure(meterMod, nowNs);
+                if (restartsMeterCounters) {
+                    meter.restartCounters();
+                }
+            }
             case DELETE_METER -> {
                 for (Meter meter : meters.selectMeters(meterId)) {
                     removeMeter(meter, nowNs);

@@ -285,7 +285,7 @@ final class ForwardingTest {
         assertThat(countAdmittedFrames(20))
                 .as("a modification fills the bucket")
                 .isEqualTo(7);
-        assertMeterCounts(20, 13);
+        assertMeterCounts(60, 47);
     }
 
     private void assertMeterCounts(int packetCount, int droppedCount) {
