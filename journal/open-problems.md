@@ -1,13 +1,15 @@
 # Open problems
 
-What falls short today. All reviews named here are model-made.
+What falls short today. The README's [known issues](../README.md#known-issues) list the bugs among these, each with its test. Figures from the lab are those of
+release 0.3.0, unless they name another. All reviews named here are model-made.
 
 ## Speed
 
 - The fiber cut misses the 100 ms goal: see [The speed of an activation](activation-speed.md). One run at 26e96493 had an
   unexplained packet loss, which has not recurred.
 - A cut that comes with the crash of four leaders takes 4.4 s at p99, and one beside a churning domain 4.5 s.
-- A cut while the parent is down takes 47 s at p99 (18 s for 0.2.0 on nine machines), and surviving standbys forward only after 2.4 s. It is not profiled.
+- Beside a paused domain a cut takes 5.6 s at p99 (4.6 s for 0.2.0), and the second of two cuts 6 s (2.3 s).
+- A cut while the parent is down takes 23 to 47 s at p99 (16 to 18 s for 0.2.0), and surviving standbys forward only after 2.4 s. It is not profiled.
   The restarted parent also runs its longer warm-up then, and its compilers have a low priority.
 - A restarted parent acknowledges changes again after about 10 s. The lab's final listing then takes a minute.
 - Slower than 0.2.0: the cut without plans (2.3 to 3.0 s, against 1.3 s), the outage with a standby (223 ms against 88) and requests while
@@ -27,18 +29,27 @@ What falls short today. All reviews named here are model-made.
 
 ## Wrong answers
 
-- The top group does not notice its own loss in a child that has lost state at the same time, nor in a transit child if it lost only its last 250 ms.
-  Only scripted tests take the top group's disks.
-- With three tiers and disk losses made frequent, 1 of 10,000 seeds fails. A region with old disks reported an obsolete refusal before it noticed
+- A flow can show `deleted` while a fenced switch still delivers it, or because a lying region says so. See [the options](bug-early-deleted.md).
+- A flow stays `ok` although a switch with correct tables [drops its packets](bug-late-interior-findings.md), or although it is [above its latency bound](bug-latency-above-bound.md),
+  if all links of a switch are slow or the delay varies widely.
+- Inspection after a liar's release detects neither a lie about interior disjointness nor a wrong first leg.
+- A repaired path can be shut for 0.9 s after its repair: the parent removes a failed route late, and does not check the failure again.
+- Avoiding a switch with a full label table also excludes legs that could share its segments, so a false refusal is possible. So it is beside an overloaded region, and for the
+  capacity of failed routes while the top group is down.
+- A port that [stale paths](bug-stale-path-closes-port.md) have overbooked stays closed to a flow that fits.
+- A region's repairs do not wait for [more urgent ones](bug-repair-order.md) of the top group.
+- With three tiers and disk losses made frequent, 1 of 10,000 seeds failed. A region with old disks reported an obsolete refusal before it noticed
   its loss, and the top group then replaced a healthy path. See [Lost state](lost-state.md).
-- A region with lost disks confirms the removal of an unknown flow at once, although a domain may still await that flow's disconnected ingress switch.
-  The flow shows `deleted` too early. A survey would have to list pending removals.
-- A region with lost disks loses operators' quarantines and releases of its domains. The seeds do not cover this: they save new backups after a release.
-- `--parent liar` seed 319 fails: a domain with old disks and a restarted switch opens no session for 3.6 s, and a flow that delivers nothing stays `installed`. [The cause](simulator-coverage.md#open-failures) is in `QuorumClient`.
-- Three earlier seeds with lost disks ended with an overbooked link or an excess reservation, and are not traced. In another, a flow that delivered nothing
+- Five seeds with lost disks ended with an overbooked link or an excess reservation, and are not traced. In another, a flow that delivered nothing
   stayed for 30 s on a region's child with `session_flap`.
-- Avoiding a switch with a full label table also excludes legs that could share its segments, so a false refusal is possible.
-- Inspection after a liar's release does not detect a lie about interior disjointness.
+- If the top group and every child lose their state together, [nothing shows the loss](bug-unnoticed-parent-loss.md).
+
+## Lost packets
+
+- A host gets 225/256 of `bandwidth_kbps`, and a flow that queues for longer than the delay of its class loses packets at a meter. See [the options](bug-conforming-flows-lose-packets.md).
+- [Fragmented datagrams](bug-fragments-lost-while-ok.md) are dropped, and [unpadded frames](bug-unpadded-frames.md) can overload a link.
+- The [drain time](bug-move-drops-queued-packets.md) counts at most 10 s of a path's latency.
+- A [backlog](bug-backlog-taken-for-loss.md) of over 750 ms fails a new route's probe.
 
 ## Containment
 
@@ -47,13 +58,17 @@ What falls short today. All reviews named here are model-made.
 - A liar can interrupt another domain's route that its region has really lost. This and smaller ones are under "Known weaknesses" in `docs/security.md`.
 - A working path that its lying source has [denied](denied-paths.md) is removed before its replacement. On a slow machine that can be over 2 s after the
   release, which is a violation. One of 11 runs of `region-forge`, on a much slower machine, removed 41 paths late and ended with 633 false refusals. It is untraced.
+- A liar's false shared SRLGs can get other members of a [diversity group](flow-rules.md) refused.
+- One domain can delay every update through its region by 0.6 s, or make the region suspect. A region can keep offering a leg through a liar.
 - `bulkhead upgrade` is untested in an external carrier's directory. The cost of a tip's third signature, of secret probes and of the faster latency audit is not measured at full size.
 
 ## Operations
 
 - Loss inside a domain is found slowly: about 1 minute at 10%, and 10 minutes at 1%.
-- Transit routes have no admission limit. Losing every gateway's directory as well as the parent's revives revoked tokens.
-- The parent's directory has no format version.
+- [Admission](bug-heap-limits.md) covers neither transit routes nor the heaps of a region's domains.
+- A group waits if [the peer that recorded a stop](bug-stop-record-lost.md) crashes, and a lying parent replica can [keep a restarted one from recovering](bug-liar-blocks-recovery.md).
+- Losing the directories of the parent, of every gateway and of every child revives the tokens that were revoked after the backup.
+- An overloaded network [never settled](../docs/scaling.md) in release 0.2.0. Those runs were not repeated.
 
 ## Tests
 
@@ -72,7 +87,9 @@ What falls short today. All reviews named here are model-made.
 
 - `wolders` `blackhole` and `covert-blackhole` fail the checks with 6 to 27 false refusals. Those examined lack a standby. Retries were still running 8 s after the last
   change, while plans took 46% of the controller's thread and refusal proofs most of the workers' time. With planning slowed during retries, 11 remained. A task for each deferred search left 13, and was dropped.
-- Their routes are shut after 1.0 to 1.4 s, but the flows are moved or refused only after 5.6 s at p99, and 10 s beside a fiber cut. The target is 1 s. A whole domain has no plan.
+- On busy machines, single runs of `regions-large` ended with false refusals: 1,832 in `parent-down`, and 12 in `region-censor`. `cut-compromised` had 38 paths above their bound.
+  `region-forge` ended with 2,633 on an idle machine.
+- A blackhole's routes are shut after 1.0 to 1.4 s, but the flows are moved or refused only after 5.6 s at p99, and 10 s beside a fiber cut. The target is 1 s. A whole domain has no plan.
 - Flows that a fiber cut moves into a blackhole stay there for up to 1.7 to 2.04 s. The limit is 2 s, and the goal 500 ms. See [Loss detection](loss-detection.md).
 - A route that sends a second's packets in one burst is a slow witness, but is chosen like a steady one. Sweeps still read every counter each second.
 - With 40 ms to the switches and no fault, two of three runs of `wolders` failed 9 and 13 routes, none for loss. No bystander moved, and the cause is untraced.
@@ -107,4 +124,3 @@ Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows w
   of earlier sweeps.
 - No soak has run above 1,500 flows, with regions, or for more than 50 minutes.
 - The last round of the [containment review](containment-review-3.md) found nothing, but it only read the latest changes.
-- Fragmented datagrams are not handled.
