@@ -1,0 +1,155 @@
+package io.bulkhead.simulator;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.bulkhead.simulator.ChainFixture.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.SurveyedHop;
+import io.bulkhead.simulator.ScriptedLiar.Script;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Conditions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Domain x harms flows that do not need it. A failed set-up throws no AssertionError. */
+class BystanderTest {
+    /** What a bystander may lose to scheduling. */
+    private static final long TOLERANCE_MS = 100;
+
+    private static final Map<String, String> REGION = Map.of("h", "middle", "x", "middle");
+
+    /** Flows from a to e cross h, and those from b to f cross x. */
+    private static ChainFixture createFixture(Map<String, String> regionIds) {
+        return new ChainFixture(Conditions.FAST, regionIds, "200 a h e", "200 b x f", "200 x h", "2000 a c e");
+    }
+
+    private static long measureInstallationMs(ChainFixture fixture) {
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 0);
+        long elapsedMs = fixture.measureMsUntil(() -> fixture.isForwarding(flow));
+        checkState(fixture.isForwarding(flow));
+        return elapsedMs;
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void slowDomainDelaysNoOtherUpdateOfItsRegion() {
+        assertThat(measureMsBesideDomain(550)).isLessThan(measureMsBesideDomain(0) + TOLERANCE_MS);
+    }
+
+    private static long measureMsBesideDomain(long acknowledgementDelayMs) {
+        ChainFixture fixture = createFixture(REGION);
+        Script slow = fixture.liar.getScript("x");
+        slow.reportFilter = report -> {
+            fixture.scheduler.schedule(
+                    acknowledgementDelayMs * MS,
+                    () -> slow.sendReport(Report.newBuilder().setAppliedSequence(report.getAppliedSequence())));
+            return report.toBuilder().clearAppliedSequence().build();
+        };
+        fixture.repeatTask(100, () -> fixture.putFlow(fixture.createFlow("b", "f"), 0));
+        fixture.runForMs(2_000);
+        return measureInstallationMs(fixture);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void absentDomainDelaysNoUpdateOfANewLeader() {
+        assertThat(measureMsAfterFailover(true)).isLessThan(measureMsAfterFailover(false) + TOLERANCE_MS);
+    }
+
+    private static long measureMsAfterFailover(boolean isDomainAbsent) {
+        ChainFixture fixture = createFixture(Map.of());
+        fixture.putFlow(fixture.createFlow("b", "f"), 1_000);
+        if (isDomainAbsent) {
+            fixture.cluster.getGroup("x").injectFault(Group.Fault.KILL, 60_000 * MS, true);
+        }
+        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 500 * MS, true);
+        return measureInstallationMs(fixture);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void hiddenLatencyOfOneDomainDivertsNoFlowFromItsRegion() {
+        checkState(routesThroughRegion(0));
+
+        assertThat(routesThroughRegion(100)).isTrue();
+    }
+
+    private static boolean routesThroughRegion(long hiddenLatencyMs) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                REGION,
+                "200 a h e",
+                "2000 a c e",
+                "200 x h",
+                "200 b x f",
+                "200 p x q",
+                "200 r x s",
+                "200 t x u");
+        fixture.startFlow("b", "f");
+        fixture.startFlow("p", "q");
+        fixture.startFlow("r", "s");
+        fixture.startFlow("t", "u");
+        fixture.fabric.setExtraLatency(fixture.getWire("x"), hiddenLatencyMs * MS);
+        fixture.runForMs(20_000);
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+        checkState(fixture.isForwarding(bystander));
+        return fixture.isRoutedThrough(bystander, "h");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void inventedHopInterruptsNoRouteThatTheRegionHasLost() {
+        checkState(measureOutageMsAfterLossOfDisks(false) == 0);
+
+        assertThat(measureOutageMsAfterLossOfDisks(true)).isZero();
+    }
+
+    private static long measureOutageMsAfterLossOfDisks(boolean inventsHop) {
+        ChainFixture fixture = createFixture(REGION);
+        fixture.putFlow(fixture.createFlow("b", "f"), 0);
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        int label = fixture.getRouteLabel(bystander);
+        fixture.liar.getScript("x").helloFilter = message -> {
+            var forged = message.toBuilder();
+            if (inventsHop && message.getHello().getSurvey().getHopsCount() > 0) {
+                SurveyedHop.Builder invented = message.getHello().getSurvey().getHops(0).toBuilder();
+                forged.getHelloBuilder().addHops(invented.getHopBuilder().setRouteLabel(label));
+                forged.getHelloBuilder().getSurveyBuilder().addHops(invented);
+            }
+            return forged.build();
+        };
+        List<Boolean> forwardingSamples = new ArrayList<>();
+        fixture.repeatTask(1, () -> forwardingSamples.add(fixture.isForwarding(bystander)));
+        fixture.cluster.getGroup("middle").loseDisks(false, 500 * MS);
+        fixture.runForMs(8_000);
+        return Collections.frequency(forwardingSamples, false);
+    }
+
+    /** The contract gives x the 1,000,000 kbit/s of its only interior link, and each flow has boundary links of its own. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void ceilingOfContractBoundsTheSumOfLegs() {
+        ChainFixture fixture = new ChainFixture("200 a x e", "200 b x f", "2000 b c f");
+        fixture.liar.getScript("x").commandFilter = commands -> {
+            Commands.Builder relaxed = commands.toBuilder();
+            relaxed.getReservesBuilderList()
+                    .forEach(reserve -> reserve.getRequestBuilder().setBandwidthKbps(1));
+            relaxed.getHopsBuilderList().forEach(hop -> hop.setRateKbps(Math.min(1, hop.getRateKbps())));
+            return relaxed.build();
+        };
+        FlowSpec first = fixture.putFlow(fixture.createFlow("a", "e").setBandwidthKbps(600_000), 1_000);
+
+        FlowSpec second = fixture.putFlow(fixture.createFlow("b", "f").setBandwidthKbps(600_000), 3_000);
+
+        checkState(fixture.isRoutedThrough(first, "x") && fixture.isForwarding(second));
+        assertThat(fixture.isRoutedThrough(second, "x")).isFalse();
+    }
+}

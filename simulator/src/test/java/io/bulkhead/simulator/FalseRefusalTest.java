@@ -1,0 +1,137 @@
+package io.bulkhead.simulator;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.bulkhead.simulator.ChainFixture.MS;
+import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
+import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.simulator.runtime.Conditions;
+import io.bulkhead.softswitch.pipeline.SwitchTables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Flows that are refused although they have a compliant path. A failed set-up throws no AssertionError. */
+class FalseRefusalTest {
+    private static final int LABEL_TABLE = 2;
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowSharesTheSegmentsOfAFullLabelTable() {
+        checkState(putFlowAcrossFullTable(false) == FlowState.INSTALLED);
+
+        assertThat(putFlowAcrossFullTable(true)).isEqualTo(FlowState.INSTALLED);
+    }
+
+    /** Both legs cross the switch with the full table. The longer has its entry there already, and the shorter has none. */
+    private static FlowState putFlowAcrossFullTable(boolean hasShorterLeg) {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> switches = builder.addDomain("a", 3);
+        builder.addLink(switches.get(0), switches.get(1), 100, WIDE_KBPS, List.of());
+        builder.addLink(switches.get(1), switches.get(2), 500, WIDE_KBPS, List.of());
+        String shorterLinkId = builder.addLink(switches.get(1), switches.get(2), 100, WIDE_KBPS, List.of());
+        ContainmentFixture fixture = new ContainmentFixture(builder.build());
+        Fabric fabric = fixture.simulation.fabric();
+        fabric.setLinkCut(shorterLinkId, true, MS);
+        fixture.runForMs(1_000);
+        fixture.putFlow(createLocalFlow(1), 3_000);
+        SwitchTables tables = fabric.getSwitch(switches.get(1).id()).getTables();
+        tables.setMaxEntryCount(LABEL_TABLE, tables.getFlowTable(LABEL_TABLE).getEntryCount());
+        fabric.setLinkCut(shorterLinkId, !hasShorterLeg, MS);
+        fixture.runForMs(5_000);
+        FlowSpec flow = createLocalFlow(2);
+        fixture.putFlow(flow, 5_000);
+        return fixture.getRecord(flow).getState();
+    }
+
+    private static FlowSpec createLocalFlow(int port) {
+        return TestNetworks.createFlow(port, 1_000).toBuilder()
+                .setSource(getEndpointId("a", 0))
+                .setDestination(getEndpointId("a", 2))
+                .build();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void slowHonestRegionCausesNoRefusal() {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("b", "middle", "c", "middle"), "200 a b c e");
+        fixture.cluster.getGroup("middle").setMessageDelay(200 * MS);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 100);
+        List<FlowState> states = new ArrayList<>();
+        fixture.repeatTask(50, () -> states.add(fixture.getRecord(flow).getState()));
+
+        fixture.runForMs(15_000);
+
+        checkState(fixture.isForwarding(flow), states);
+        assertThat(Set.copyOf(states)).doesNotContain(FlowState.REFUSED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void regionReusesCapacityOfFailedRouteWhileTopGroupIsDown() {
+        checkState(reroutesOntoLinkOfFailedRoute(false));
+
+        assertThat(reroutesOntoLinkOfFailedRoute(true)).isTrue();
+    }
+
+    /** The link a-b has capacity for one flow, and the route of the flow that had it has failed. */
+    private static boolean reroutesOntoLinkOfFailedRoute(boolean isTopGroupDown) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, Map.of("a", "west", "b", "west", "c", "west"), "900/150 a b", "100 a c b e");
+        FlowSpec inner = fixture.putFlow(fixture.createFlow("a", "b"), 1_000);
+        FlowSpec outer = fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("c"), 1_000);
+        checkState(fixture.isRoutedThrough(inner, "c") && fixture.isForwarding(outer));
+        if (isTopGroupDown) {
+            fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 60_000 * MS, true);
+        }
+        fixture.cutLink("b-e");
+        fixture.runForMs(3_000);
+        fixture.cutLink("a-c");
+        fixture.runForMs(10_000);
+        return fixture.isForwarding(inner);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void falseSharedSrlgRefusesNoOtherGroupMember() {
+        checkState(putSecondMember(false) == FlowState.INSTALLED);
+
+        assertThat(putSecondMember(true)).isEqualTo(FlowState.INSTALLED);
+    }
+
+    /** The first member crosses x, and the second needs the duct. */
+    private static FlowState putSecondMember(boolean claimsDuct) {
+        ChainFixture fixture = new ChainFixture("200 a x e", "400/1000000/duct a c e");
+        if (claimsDuct) {
+            fixture.liar.getScript("x").reportFilter = report -> {
+                Report.Builder forged = report.toBuilder();
+                forged.getRepliesBuilderList()
+                        .forEach(reply ->
+                                reply.getAnswerBuilder().getLegsBuilderList().forEach(leg -> leg.addSharedSrlgs(0)));
+                return forged.build();
+            };
+        }
+        FlowSpec first = fixture.putFlow(createMember(fixture), 1_000);
+        checkState(fixture.isRoutedThrough(first, "x"));
+        FlowSpec second = fixture.putFlow(createMember(fixture).addExcludeDomains("x"), 5_000);
+        return fixture.getRecord(second).getState();
+    }
+
+    private static FlowSpec.Builder createMember(ChainFixture fixture) {
+        return fixture.createFlow("a", "e")
+                .setSource(getEndpointId("a", 1))
+                .setDestination(getEndpointId("e", 0))
+                .setDiversityGroup("group");
+    }
+}

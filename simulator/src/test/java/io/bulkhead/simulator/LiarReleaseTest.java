@@ -1,0 +1,117 @@
+package io.bulkhead.simulator;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.Diversity;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.simulator.ScriptedLiar.Script;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Lies that a release does not repair without harm. A failed set-up throws no AssertionError. */
+class LiarReleaseTest {
+    private static void releaseLiar(ChainFixture fixture, String id) {
+        fixture.liar.getScript(id).commandFilter = UnaryOperator.identity();
+        fixture.cluster.getOperator().releaseDomain(id);
+    }
+
+    /** The source confirms a leg to c for a route through b. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void wrongFirstLegIsRepaired() {
+        ChainFixture fixture = new ChainFixture("200 a b e", "400 a c e");
+        List<Integer> terminals = new ArrayList<>();
+        fixture.liar.getScript("a").commandFilter = commands -> {
+            Commands.Builder changed = commands.toBuilder();
+            changed.getReservesBuilderList()
+                    .forEach(reserve -> reserve.getRequestBuilder()
+                            .getSidesBuilderList()
+                            .forEach(side -> {
+                                if (terminals.isEmpty()) {
+                                    terminals.addAll(side.getTerminalsList());
+                                }
+                                side.clearTerminals().addAllTerminals(terminals);
+                            }));
+            return changed.build();
+        };
+        fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("b"), 500);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 500);
+        checkState(fixture.getRecord(flow).getState() == FlowState.INSTALLED && !fixture.isForwarding(flow));
+
+        releaseLiar(fixture, "a");
+        var deliveredCount = fixture.startTraffic(flow);
+        fixture.runForMs(20_000);
+
+        assertThat(deliveredCount).hasPositiveValue();
+    }
+
+    /** Every path through b crosses both of its switches. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void legsThatShareASwitchAreFound() {
+        ChainFixture fixture = new ChainFixture("200 a b e", "200 a b e", "100 b b");
+        FlowSpec control = fixture.putFlow(createNodeDiverseFlow(fixture), 1_000);
+        checkState(fixture.getRecord(control).getRefusal().getReason() == RefusalReason.NO_DIVERSE_PATH);
+        fixture.deleteFlow(control, 1_000);
+        fixture.liar.getScript("b").commandFilter = commands -> {
+            Commands.Builder changed = commands.toBuilder();
+            changed.getReservesBuilderList()
+                    .forEach(reserve -> reserve.getRequestBuilder().clearNodeDisjoint());
+            return changed.build();
+        };
+        FlowSpec flow = fixture.putFlow(createNodeDiverseFlow(fixture), 1_000);
+        checkState(fixture.getRecord(flow).getState() == FlowState.INSTALLED);
+
+        releaseLiar(fixture, "b");
+        fixture.runForMs(10_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
+    }
+
+    private static FlowSpec.Builder createNodeDiverseFlow(ChainFixture fixture) {
+        return fixture.createFlow("a", "e")
+                .setSource(getEndpointId("a", 1))
+                .setDestination(getEndpointId("e", 0))
+                .addDiversity(Diversity.NODE);
+    }
+
+    /** The source has reported that the flow has no path. A second flow keeps the route. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void deniedPathForwardsUntilItsReplacement() {
+        ChainFixture fixture = new ChainFixture("200 a b e");
+        FlowSpec denied = fixture.putFlow(fixture.createFlow("a", "e"), 500);
+        fixture.putFlow(fixture.createFlow("a", "e"), 500);
+        Script liar = fixture.liar.getScript("a");
+        liar.commandFilter = commands ->
+                commands.toBuilder().clearReserves().clearIngresses().build();
+        liar.sendReport(Report.newBuilder()
+                .addIngresses(IngressStatus.newBuilder()
+                        .setFlowKey(fixture.getRecord(denied).getKey())
+                        .setEpoch(1)
+                        .setRevision(fixture.getRecord(denied).getPathsRevision())));
+        fixture.runForMs(100);
+        checkState(fixture.isForwarding(denied));
+        List<Boolean> forwardingSamples = new ArrayList<>();
+        fixture.repeatTask(1, () -> forwardingSamples.add(fixture.isForwarding(denied)));
+
+        releaseLiar(fixture, "a");
+        fixture.runForMs(5_000);
+
+        checkState(fixture.getRecord(denied).getState() == FlowState.INSTALLED);
+        assertThat(Collections.frequency(forwardingSamples, false))
+                .as("the outage in ms")
+                .isZero();
+    }
+}
