@@ -23,6 +23,7 @@ import io.bulkhead.lab.workload.Change;
 import io.bulkhead.lab.workload.Event;
 import io.bulkhead.lab.workload.Scenario;
 import io.bulkhead.lab.workload.Target;
+import io.bulkhead.lab.workload.Workload;
 import io.bulkhead.lab.workload.WorkloadFiles;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
@@ -45,7 +46,10 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Runs the lab's commands on clusters of real processes. */
+/**
+ * Runs the lab's commands on clusters of real processes. They share a machine of any size, so they are untimed; the
+ * simulator's tests check the time bounds on virtual time.
+ */
 @Execution(ExecutionMode.CONCURRENT)
 final class LabIT {
     private static final int FLOW_COUNT = 60;
@@ -86,7 +90,7 @@ final class LabIT {
 
     @Test
     void benchMeasuresACutWithAddedDelays() {
-        String options = "--domains 2 --switches 12 --flows 60 --runs 1"
+        String options = "--domains 2 --switches 12 --flows 60 --runs 1 --untimed"
                 + " --tier-round-trip-ms 10 --replica-round-trip-ms 2 --switch-changes-per-second 5000";
         List<Object> command = new ArrayList<>(List.of("bench", "--output", output));
         command.addAll(List.of(options.split(" ")));
@@ -103,7 +107,7 @@ final class LabIT {
                 new Event(1_000, new Action.Fail(domain, Failure.ISOLATE, ReplicaSelector.LEADER, peers)),
                 new Event(4_000, new Action.Cut(new Target.Srlg(WorkloadGenerator.LONG_HAUL_SRLG), false)));
 
-        assertThat(runCommand("lab", "run", workload, "--scenario", "test", "--output", output))
+        assertThat(runCommand("lab", "run", workload, "--scenario", "test", "--untimed", "--output", output))
                 .contains("PASS");
     }
 
@@ -124,10 +128,33 @@ final class LabIT {
                 new Event(11_000, new Action.Restore(domain, Failure.KILL, Disk.EMPTY)),
                 new Event(12_000, new Action.Repair(fiber)));
 
-        assertThat(runCommand("lab", "run", workload, "--scenario", "test", "--output", output))
+        assertThat(runCommand("lab", "run", workload, "--scenario", "test", "--untimed", "--output", output))
                 .contains("PASS");
         assertThat(output.resolve("cluster")).doesNotExist();
         assertThat(output.resolve("metrics/controller-parent-1.prom")).isNotEmptyFile();
+    }
+
+    @Test
+    void runJudgesBidirectionalAndGroupedFlows() throws IOException {
+        List<FlowSpec> flows = new ArrayList<>(generated.workload().flows());
+        for (int index = 0; index < 30; index++) {
+            FlowSpec.Builder flow =
+                    flows.get(index).toBuilder().setPort(30_000 + index).setBidirectional(index < 20);
+            flows.set(
+                    index,
+                    flow.setDiversityGroup(index < 10 ? "" : "group-" + index / 2)
+                            .build());
+        }
+        WorkloadFiles.write(new Workload(generated.workload().network(), flows), workload);
+        writeScenario(
+                20_000,
+                List.of(),
+                new Event(1_000, new Action.Cut(new Target.Srlg(WorkloadGenerator.LONG_HAUL_SRLG), false)));
+
+        assertThat(runCommand("lab", "run", workload, "--scenario", "test", "--untimed", "--output", output))
+                .contains("PASS");
+        assertThat(EvidenceFiles.read(output).paths())
+                .anyMatch(record -> record.isReverse() && record.active() != null);
     }
 
     @Test
@@ -150,7 +177,7 @@ final class LabIT {
                 new Event(2_000, new Action.Fail("parent", Failure.PAUSE, ReplicaSelector.ALL)),
                 new Event(6_000, new Action.Restore("parent", Failure.PAUSE, Disk.KEPT)));
 
-        runCommand("lab", "run", workload, "--scenario", "test", "--output", output);
+        runCommand("lab", "run", workload, "--scenario", "test", "--untimed", "--output", output);
 
         List<RequestRecord> requests = EvidenceFiles.read(output).requests();
         assertThat(requests).hasSize(FLOW_COUNT + changes.size()).allMatch(request -> request.sentUs() < 6_000_000);
@@ -247,7 +274,17 @@ final class LabIT {
                     ports.allocatePort());
             runCommand("lab", "up", workload, "--directory", lab, "--host", "127.0.0.2");
 
-            assertThat(runCommand("lab", "run", workload, "--scenario", "test", "--output", output, "--directory", lab))
+            assertThat(runCommand(
+                            "lab",
+                            "run",
+                            workload,
+                            "--scenario",
+                            "test",
+                            "--untimed",
+                            "--output",
+                            output,
+                            "--directory",
+                            lab))
                     .contains("starting 0 controller replicas", "Clock error", "PASS");
             assertThat(output.resolve("logs/127.0.0.2/switch-host-2.log")).exists();
         }

@@ -33,7 +33,7 @@ import picocli.CommandLine.Spec;
         name = "bench",
         description = {
             "Generates a workload, cuts its long-haul fiber on a fresh cluster several times, and prints the median"
-                    + " and worst reroute times. Exits with 1 if a run has a violation; such a run does not count.",
+                    + " and worst reroute times. Exits with 1 if a run has a violation. Its times count only if it merely missed a time bound.",
             "The default size (40 domains, 6,000 switches, 120,000 flows) is meant for 32 cores and 64 GiB."
                     + " On a small machine, try --domains 4."
         })
@@ -62,6 +62,9 @@ public final class BenchCommand implements Callable<Integer> {
             description = "A new or empty directory for the workload and the evidence (default: a temporary one).")
     private @Nullable Path outputDirectory;
 
+    @Mixin
+    private TimeBoundsOption timeBoundsOption;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (runCount < 1) {
@@ -81,21 +84,24 @@ public final class BenchCommand implements Callable<Integer> {
         generated.write(root.resolve("workload"));
         out.println(generated.formatSummary());
 
-        List<Measures> passedRuns = new ArrayList<>();
+        List<Measures> correctRuns = new ArrayList<>();
+        int passedCount = 0;
         for (int number = 1; number <= runCount; number++) {
             progress.report("run " + number + " of " + runCount);
             OutputDirectory output = OutputDirectory.prepare(root.resolve("run-" + number));
             LabRun run = new LabRun(generated.workload(), scenario, output, progress);
+            run.setTimeBounds(timeBoundsOption.getTimeBounds());
             LabRun.Verdict verdict = run.execute(slowdown, SwitchKind.SOFTWARE);
             out.println(verdict.report());
-            if (verdict.isPassed()) {
-                passedRuns.add(verdict.measures());
+            passedCount += verdict.isPassed() ? 1 : 0;
+            if (verdict.isCorrect()) {
+                correctRuns.add(verdict.measures());
             }
         }
-        if (!passedRuns.isEmpty()) {
-            out.printf("%n%s%n", BenchmarkSummary.format(passedRuns));
+        if (!correctRuns.isEmpty()) {
+            out.printf("%n%s%n", BenchmarkSummary.format(correctRuns));
         }
-        out.printf("%d of %d runs passed; their evidence is in %s%n", passedRuns.size(), runCount, root);
-        return passedRuns.size() == runCount ? ExitCode.OK : ExitCode.SOFTWARE;
+        out.printf("%d of %d runs passed; their evidence is in %s%n", passedCount, runCount, root);
+        return passedCount == runCount ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 }

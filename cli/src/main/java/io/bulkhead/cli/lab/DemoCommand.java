@@ -4,6 +4,7 @@ import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.LabDirectory;
 import io.bulkhead.lab.cluster.Slowdown;
 import io.bulkhead.lab.cluster.SwitchKind;
+import io.bulkhead.lab.judge.TimeBounds;
 import io.bulkhead.lab.run.Demo;
 import io.bulkhead.lab.run.LabRun;
 import io.bulkhead.lab.run.OutputDirectory;
@@ -44,6 +45,8 @@ public final class DemoCommand implements Callable<Integer> {
         output.saveWorkload(demo.workload(), demo.scenario());
         out.println(demo.describePlan());
         try (LabRun run = new LabRun(demo.workload(), demo.scenario(), output, new Progress(out))) {
+            // The demo runs on any machine.
+            run.setTimeBounds(TimeBounds.REPORTED);
             LabDirectory directory = run.createDeployment(keepRunning, Slowdown.NONE);
             run.playScenario(directory, SwitchKind.SOFTWARE);
             LabRun.Verdict verdict = run.judgeEvidence();

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,9 +33,12 @@ final class JudgeCommand implements Callable<Integer> {
             description = "Also print the reroute times of the flows that have no path in this domain.")
     private @Nullable String outsideDomain;
 
+    @Mixin
+    private TimeBoundsOption timeBoundsOption;
+
     @Override
     public Integer call() throws IOException {
-        Report report = Judge.judgeRun(workloadDirectory, evidenceDirectory);
+        Report report = Judge.judgeRun(workloadDirectory, evidenceDirectory, timeBoundsOption.getTimeBounds());
         spec.commandLine().getOut().println(report.format());
         if (outsideDomain != null) {
             spec.commandLine().getOut().println(report.formatReroutesOutside(outsideDomain));

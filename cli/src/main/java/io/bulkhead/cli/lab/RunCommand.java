@@ -57,6 +57,9 @@ final class RunCommand implements Callable<Integer> {
     @Mixin
     private SlowdownOptions slowdownOptions;
 
+    @Mixin
+    private TimeBoundsOption timeBoundsOption;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Progress progress = new Progress(spec.commandLine().getErr());
@@ -68,6 +71,7 @@ final class RunCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--directory=" + labDirectory + " cannot be combined with added delays");
         }
         LabRun run = new LabRun(workload, scenario, OutputDirectory.prepare(outputDirectory), progress);
+        run.setTimeBounds(timeBoundsOption.getTimeBounds());
         return printVerdict(
                 labDirectory == null
                         ? run.execute(slowdown, switchKind)

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -45,6 +46,9 @@ final class SoakCommand implements Callable<Integer> {
     @Option(names = "--output", required = true, paramLabel = "DIR", description = "Receives the evidence and logs.")
     private Path outputDirectory;
 
+    @Mixin
+    private TimeBoundsOption timeBoundsOption;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (minutes < 1 || minutes > MAX_MINUTES) {
@@ -59,6 +63,7 @@ final class SoakCommand implements Callable<Integer> {
         OutputDirectory output = OutputDirectory.prepare(outputDirectory);
         output.saveWorkload(workload, scenario);
         LabRun run = new LabRun(workload, scenario, output, progress);
+        run.setTimeBounds(timeBoundsOption.getTimeBounds());
         run.setHeapPolicy(HeapPolicy.COLLECT_EARLY);
         return RunCommand.printVerdict(run.execute(Slowdown.NONE, SwitchKind.SOFTWARE), spec);
     }

@@ -4,6 +4,7 @@ import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Slowdown;
 import io.bulkhead.lab.cluster.SwitchKind;
 import io.bulkhead.lab.judge.RequestLatencies;
+import io.bulkhead.lab.judge.TimeBounds;
 import io.bulkhead.lab.run.LabRun;
 import io.bulkhead.lab.run.OutputDirectory;
 import io.bulkhead.lab.workload.Scenario;
@@ -56,12 +57,11 @@ final class ThroughputCommand implements Callable<Integer> {
         Scenario scenario = plan.generate(workload, seed);
         OutputDirectory output = OutputDirectory.prepare(outputDirectory);
         output.saveWorkload(workload, scenario);
-        LabRun.Verdict verdict = new LabRun(
-                        workload,
-                        scenario,
-                        output,
-                        new Progress(spec.commandLine().getErr()))
-                .execute(Slowdown.NONE, SwitchKind.SOFTWARE);
+        LabRun run = new LabRun(
+                workload, scenario, output, new Progress(spec.commandLine().getErr()));
+        // The higher rates are meant to overload the cluster.
+        run.setTimeBounds(TimeBounds.REPORTED);
+        LabRun.Verdict verdict = run.execute(Slowdown.NONE, SwitchKind.SOFTWARE);
         RequestLatencies latencies = verdict.measures().requestToInstalled();
         for (ThroughputScenario.Step step : plan.getSteps()) {
             spec.commandLine()

@@ -30,6 +30,9 @@ public final class EvidenceWriter implements Closeable {
             json.writeStartObject();
             json.writeNumberField("t_us", record.timeUs());
             json.writeStringField("id", record.flowId());
+            if (record.isReverse()) {
+                json.writeBooleanField("reverse", true);
+            }
             writeTablePath("active", record.active());
             writeTablePath("standby", record.standby());
             endLine();

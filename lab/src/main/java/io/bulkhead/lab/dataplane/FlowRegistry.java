@@ -42,7 +42,10 @@ public final class FlowRegistry {
         }
         Traffic traffic = setHeaders(flow.getId(), headers);
         if (traffic != null) {
-            declarations.add(new FlowDeclaration(nowNs, flow.getId(), headers));
+            declarations.add(new FlowDeclaration(nowNs, flow.getId(), false, headers));
+        }
+        if (flow.getBidirectional()) {
+            declarations.add(new FlowDeclaration(nowNs, flow.getId(), true, headers.swapEndpoints()));
         }
         return traffic;
     }

@@ -138,6 +138,7 @@ public final class EvidenceFiles {
         return new PathRecord(
                 fields.getLong("t_us"),
                 fields.getString("id"),
+                fields.getFlag("reverse"),
                 parseTablePath(fields, "active", links),
                 parseTablePath(fields, "standby", links));
     }

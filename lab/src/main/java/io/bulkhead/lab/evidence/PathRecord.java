@@ -3,10 +3,15 @@ package io.bulkhead.lab.evidence;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the switch tables do with a flow from {@code timeUs} on. */
+/**
+ * What the switch tables do with a flow from {@code timeUs} on.
+ *
+ * @param isReverse whether the paths are those of a bidirectional flow's replies
+ */
 public record PathRecord(
         long timeUs,
         String flowId,
+        boolean isReverse,
         @Nullable TablePath active,
         @Nullable TablePath standby) {
     /**

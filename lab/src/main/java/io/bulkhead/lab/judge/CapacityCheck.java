@@ -40,7 +40,7 @@ final class CapacityCheck {
     }
 
     private void checkActiveLoad() {
-        List<LoadChange> changes = run.flows().parallelStream()
+        List<LoadChange> changes = run.listDirections().parallelStream()
                 .flatMap(flow -> listLoadChanges(flow).stream())
                 .sorted(Comparator.comparingLong(LoadChange::timeUs).thenComparingLong(LoadChange::bandwidthKbps))
                 .toList();
@@ -84,7 +84,7 @@ final class CapacityCheck {
 
     private void checkReservations(long timeUs) {
         long[] loadsKbps = new long[network.getArcCount()];
-        for (FlowHistory flow : run.flows()) {
+        for (FlowHistory flow : run.listDirections()) {
             for (TracedPath path : flow.getTableAt(timeUs).getPaths()) {
                 long bandwidthKbps = getLeastBandwidthKbps(flow, timeUs);
                 for (int arc : getLoadedArcs(path, timeUs)) {

@@ -5,6 +5,7 @@ import static io.bulkhead.lab.judge.Tolerances.NEVER;
 
 import io.bulkhead.lab.evidence.StateRecord;
 import io.bulkhead.lab.workload.Action;
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import java.util.List;
 import java.util.Set;
@@ -14,7 +15,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Measures how long the flows that one cut affects take to forward again, and to be compliant again. */
+/** Measures how long the flows that one cut affects take to forward again, and to be compliant again, and checks the latter. */
 final class CutMeasurement {
     private record Recovery(
             FlowHistory flow,
@@ -56,6 +57,7 @@ final class CutMeasurement {
         List<Recovery> recoveries = affected.parallelStream()
                 .map(flow -> measureFlow(flow, justified.contains(flow)))
                 .toList();
+        checkRerouteBound(recoveries);
         List<Recovery> interrupted =
                 recoveries.stream().filter(Recovery::lostActive).toList();
         return new Measures.Cut(
@@ -68,6 +70,21 @@ final class CutMeasurement {
                 domainId -> new Durations(recoveries.stream()
                         .filter(recovery -> !entersDomain(recovery.flow(), domainId))
                         .mapToLong(Recovery::rerouteUs)));
+    }
+
+    /** Nothing is promised to a flow that starts or ends in a compromised domain. */
+    private void checkRerouteBound(List<Recovery> recoveries) {
+        Durations reroute = new Durations(recoveries.stream()
+                .filter(recovery -> recovery.flow().getPossibleFlows(cutUs, cutUs).stream()
+                        .noneMatch(spec -> run.faults().hasCompromisedEndpoint(spec, cutUs, cutUs + GRACE_US)))
+                .mapToLong(Recovery::rerouteUs));
+        if (cutUs <= run.getSettledUs() && reroute.getCount() > 0 && reroute.getPercentileUs(99) > GRACE_US) {
+            run.violations()
+                    .add(
+                            Violation.SLOW_REROUTE,
+                            "cut at " + Durations.format(cutUs) + ": " + reroute.format() + "; the bound on p99 is "
+                                    + Durations.format(GRACE_US));
+        }
     }
 
     private boolean entersDomain(FlowHistory flow, String domainId) {
@@ -85,9 +102,7 @@ final class CutMeasurement {
                 findFirstUs(
                         flow,
                         timeUs -> flow.getPossibleFlows(timeUs, timeUs).stream()
-                                .anyMatch(spec -> compliance
-                                        .findDefect(spec, flow.getTableAt(timeUs), timeUs)
-                                        .isEmpty())));
+                                .anyMatch(spec -> isCompliant(flow, spec, timeUs))));
         long forwardingUs = Math.min(
                 deletedUs,
                 findFirstUs(flow, timeUs -> isWorking(flow.getTableAt(timeUs).active(), timeUs)));
@@ -100,6 +115,16 @@ final class CutMeasurement {
                 refusedUs < compliantUs,
                 isHit(before.active()),
                 isWorking(before.standby(), cutUs));
+    }
+
+    private boolean isCompliant(FlowHistory flow, FlowSpec spec, long timeUs) {
+        FlowHistory reverse = flow.getReverse();
+        return compliance.findDefect(spec, flow.getTableAt(timeUs), timeUs).isEmpty()
+                && (reverse == null
+                        || !spec.getBidirectional()
+                        || compliance
+                                .findDefect(FlowHistory.reverseFlow(spec), reverse.getTableAt(timeUs), timeUs)
+                                .isEmpty());
     }
 
     /**
@@ -131,7 +156,9 @@ final class CutMeasurement {
     private long findFirstUs(FlowHistory flow, LongPredicate condition) {
         return LongStream.concat(
                         LongStream.of(reliefTimesUs),
-                        flow.getTables().stream().mapToLong(table -> Math.max(table.startUs(), cutUs)))
+                        flow.streamDirections()
+                                .flatMap(direction -> direction.getTables().stream())
+                                .mapToLong(table -> Math.max(table.startUs(), cutUs)))
                 .sorted()
                 .distinct()
                 .filter(condition)

@@ -105,8 +105,17 @@ final class FaultHistory {
     /** Returns whether a group without which {@code flow} cannot be placed was impaired at some time in the range. */
     boolean lacksController(FlowSpec flow, long fromUs, long toUs) {
         return parentUnavailable.overlaps(fromUs, toUs)
-                || Stream.of(flow.getSource(), flow.getDestination())
-                        .anyMatch(id -> isImpaired(flat.getDomain(flat.getEndpointSwitch(id)), fromUs, toUs));
+                || streamEndpointDomains(flow).anyMatch(domain -> isImpaired(domain, fromUs, toUs));
+    }
+
+    boolean hasCompromisedEndpoint(FlowSpec flow, long fromUs, long toUs) {
+        return streamEndpointDomains(flow)
+                .anyMatch(domain -> getCompromised(domain).overlaps(fromUs, toUs));
+    }
+
+    private IntStream streamEndpointDomains(FlowSpec flow) {
+        return Stream.of(flow.getSource(), flow.getDestination())
+                .mapToInt(id -> flat.getDomain(flat.getEndpointSwitch(id)));
     }
 
     /** Returns the domains of a domain or region group, and none for the parent. */

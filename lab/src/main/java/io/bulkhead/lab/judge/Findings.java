@@ -27,6 +27,15 @@ final class Findings {
         add(kind, "flow " + flow.getId() + " at " + Durations.format(timeUs) + ": " + detail);
     }
 
+    /** Moves the findings of {@code kind} to {@code target}. */
+    synchronized void moveFindings(Violation kind, Findings target) {
+        Integer count = counts.remove(kind);
+        if (count != null) {
+            target.counts.merge(kind, count, Integer::sum);
+            target.examples.put(kind, examples.remove(kind));
+        }
+    }
+
     synchronized Map<Violation, Integer> getCounts() {
         return new EnumMap<>(counts);
     }

@@ -14,8 +14,11 @@ import io.bulkhead.model.FlowState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All the evidence about one flow ID, in time order. */
@@ -29,8 +32,32 @@ final class FlowHistory {
     private final List<PacketRecord> packets;
     private final List<Revision> revisions = new ArrayList<>();
     private final List<TableState> tables = new ArrayList<>();
+    private @Nullable FlowHistory reverse;
 
-    FlowHistory(
+    static FlowHistory create(
+            FlatNetwork network,
+            String id,
+            List<RequestRecord> requests,
+            List<StateRecord> states,
+            List<PathRecord> paths,
+            List<PacketRecord> packets) {
+        Map<Boolean, List<PathRecord>> pathsByDirection =
+                paths.stream().collect(Collectors.partitioningBy(PathRecord::isReverse));
+        FlowHistory forward = new FlowHistory(
+                network, id, requests, states, pathsByDirection.getOrDefault(false, List.of()), packets);
+        if (requests.stream().anyMatch(FlowHistory::isBidirectional)) {
+            forward.reverse = new FlowHistory(
+                    network,
+                    id + " (reverse)",
+                    requests.stream().map(FlowHistory::reverseRequest).toList(),
+                    states.stream().map(forward::reverseState).toList(),
+                    pathsByDirection.getOrDefault(true, List.of()),
+                    List.of());
+        }
+        return forward;
+    }
+
+    private FlowHistory(
             FlatNetwork network,
             String id,
             List<RequestRecord> requests,
@@ -61,6 +88,16 @@ final class FlowHistory {
 
     String getId() {
         return id;
+    }
+
+    /** Returns the replies as a flow of their own, or null if no revision is bidirectional. */
+    @Nullable
+    FlowHistory getReverse() {
+        return reverse;
+    }
+
+    Stream<FlowHistory> streamDirections() {
+        return reverse == null ? Stream.of(this) : Stream.of(this, reverse);
     }
 
     List<RequestRecord> getRequests() {
@@ -123,6 +160,18 @@ final class FlowHistory {
     boolean hasStateAt(long timeUs, FlowState expected) {
         StateRecord state = findStateAt(timeUs);
         return state != null && state.state() == expected;
+    }
+
+    /** Returns whether the client saw one revision refused throughout the range, and sent no later request by its end. */
+    boolean isRefusedThroughout(long fromUs, long toUs) {
+        StateRecord first = findStateAt(fromUs);
+        if (first == null || first.state() != FlowState.REFUSED) {
+            return false;
+        }
+        RequestRecord refused = findRequest(first);
+        return refused != null
+                && findRequestUs(request -> request.sentUs() > refused.sentUs()) > toUs
+                && findStateUs(state -> state.timeUs() > fromUs && state.state() != FlowState.REFUSED) > toUs;
     }
 
     /** Returns the time of the first state that matches. */
@@ -218,7 +267,32 @@ final class FlowHistory {
         return a.getSource().equals(b.getSource())
                 && a.getDestination().equals(b.getDestination())
                 && a.getProtocol() == b.getProtocol()
-                && a.getPort() == b.getPort();
+                && a.getPort() == b.getPort()
+                && a.getBidirectional() == b.getBidirectional();
+    }
+
+    private static boolean isBidirectional(@Nullable RequestRecord request) {
+        return request != null && request.flow() != null && request.flow().getBidirectional();
+    }
+
+    /** For the replies, a one-way put is a delete. */
+    private static RequestRecord reverseRequest(RequestRecord request) {
+        FlowSpec flow = request.flow();
+        FlowSpec reversed = flow == null || !flow.getBidirectional() ? null : reverseFlow(flow);
+        return new RequestRecord(request.flowId(), reversed, request.sentUs(), request.ackedUs(), request.revision());
+    }
+
+    static FlowSpec reverseFlow(FlowSpec flow) {
+        return flow.toBuilder()
+                .setSource(flow.getDestination())
+                .setDestination(flow.getSource())
+                .build();
+    }
+
+    private StateRecord reverseState(StateRecord state) {
+        return isBidirectional(findRequest(state))
+                ? state
+                : new StateRecord(state.timeUs(), state.flowId(), state.revision(), FlowState.DELETED, null);
     }
 
     private static long getStartUs(List<PathRecord> paths, int index) {

@@ -26,31 +26,40 @@ public final class Judge {
     private Judge() {}
 
     /** Reads and judges the evidence of a run, and writes {@code measures.json} beside it. */
-    public static Report judgeRun(Path workloadDirectory, Path evidenceDirectory) throws IOException {
+    public static Report judgeRun(Path workloadDirectory, Path evidenceDirectory, TimeBounds timeBounds)
+            throws IOException {
         Workload workload = WorkloadFiles.read(workloadDirectory);
         Evidence evidence = EvidenceFiles.read(evidenceDirectory);
         Scenario scenario = WorkloadFiles.readScenario(workloadDirectory, evidence.scenario(), workload.network());
-        Report report = judge(workload, scenario, evidence);
+        Report report = judge(workload, scenario, evidence, timeBounds);
         report.writeMeasures(evidenceDirectory);
         return report;
     }
 
-    public static Report judge(Workload workload, Scenario scenario, Evidence evidence) {
+    public static Report judge(Workload workload, Scenario scenario, Evidence evidence, TimeBounds timeBounds) {
         checkScenarioPlayed(scenario, evidence);
         Run run = Run.index(workload, scenario, evidence);
         PacketCheck packetCheck = new PacketCheck(run);
         List<Consumer<FlowHistory>> flowChecks = List.of(
                 new DurabilityCheck(run, workload, scenario)::check,
-                new ComplianceCheck(run)::check,
-                new TableCheck(run)::check,
                 packetCheck::check,
                 new ContainmentCheck(run)::check);
         run.flows().parallelStream().forEach(flow -> flowChecks.forEach(check -> check.accept(flow)));
+        run.listDirections().parallelStream().forEach(direction -> {
+            new ComplianceCheck(run).check(direction);
+            new TableCheck(run).check(direction);
+        });
+        new RelatedPathsCheck(run).check();
         packetCheck.checkSampling(scenario.durationMs());
         new CapacityCheck(run).check();
         Set<FlowHistory> falselyRefused = new RefusalCheck(run).check();
-        return new Report(
-                scenario.name(), run.violations(), run.undetermined(), measure(run, evidence, falselyRefused));
+        Measures measures = measure(run, evidence, falselyRefused);
+        if (timeBounds == TimeBounds.REPORTED) {
+            Stream.of(Violation.values())
+                    .filter(Violation::isTimeBound)
+                    .forEach(kind -> run.violations().moveFindings(kind, run.undetermined()));
+        }
+        return new Report(scenario.name(), run.violations(), run.undetermined(), measures);
     }
 
     private static void checkScenarioPlayed(Scenario scenario, Evidence evidence) {

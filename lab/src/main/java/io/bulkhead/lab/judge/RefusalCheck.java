@@ -4,6 +4,7 @@ import static io.bulkhead.lab.judge.Tolerances.NEVER;
 
 import io.bulkhead.lab.flat.FlatNetwork;
 import io.bulkhead.lab.flat.FlatSearch;
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -11,10 +12,13 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntPredicate;
 
 /** A flow stays refused only if a search of the whole network finds no compliant paths in the capacity that is left. */
 final class RefusalCheck {
@@ -24,6 +28,9 @@ final class RefusalCheck {
     private static final int MIN_SEARCH_BUDGET = 10;
     private static final int MAX_SEARCH_BUDGET = 2000;
 
+    /** Bounds the judge's time in a long run, whose intervals then have gaps. */
+    private static final int MAX_INTERVAL_COUNT = 1000;
+
     private record Refusal(FlowHistory history, FlowSpec flow) {}
 
     private record Verdict(FlowHistory history, FlatSearch.Result witness) {}
@@ -31,29 +38,68 @@ final class RefusalCheck {
     private final Run run;
     private final FlatNetwork network;
 
+    /** The flows that name each diversity group in some revision. */
+    private final Map<String, List<FlowHistory>> membersByGroup = new HashMap<>();
+
     RefusalCheck(Run run) {
         this.run = run;
         network = run.network();
+        for (FlowHistory flow : run.flows()) {
+            flow.getRevisions().stream()
+                    .map(revision -> revision.flow().getDiversityGroup())
+                    .filter(group -> !group.isEmpty())
+                    .forEach(group -> membersByGroup
+                            .computeIfAbsent(group, unused -> new ArrayList<>())
+                            .add(flow));
+        }
     }
 
-    /** Reports the false refusals at time 0 and at the end, and returns the flows of the latter. */
+    /** Reports the false refusals at time 0, at the end and in between, and returns the flows of those at the end. */
     Set<FlowHistory> check() {
-        report(searchWitnesses(run.flows(), Tolerances.CLOCK_SLACK_US, 0, Tolerances.CLOCK_SLACK_US), 0);
+        Set<FlowHistory> reported = report(
+                Violation.FALSE_REFUSAL,
+                searchWitnesses(
+                        run.flows(), Tolerances.CLOCK_SLACK_US, 0, Tolerances.CLOCK_SLACK_US, TOTAL_SEARCH_BUDGET),
+                0);
         List<FlowHistory> settled =
                 run.flows().stream().filter(flow -> !run.isUnsettled(flow)).toList();
-        return report(searchWitnesses(settled, NEVER, run.getSettledUs(), run.endUs()), run.endUs());
+        Set<FlowHistory> falseAtEnd = report(
+                Violation.FALSE_REFUSAL,
+                searchWitnesses(settled, NEVER, run.getSettledUs(), run.endUs(), TOTAL_SEARCH_BUDGET),
+                run.endUs());
+        reported.addAll(falseAtEnd);
+        checkDuringRun(reported);
+        return falseAtEnd;
     }
 
-    private Set<FlowHistory> report(List<Verdict> verdicts, long timeUs) {
+    /** Examines consecutive grace periods. The searches share one budget, and one that exhausts its part is no finding. */
+    private void checkDuringRun(Set<FlowHistory> reported) {
+        long stepUs = Math.max(Tolerances.GRACE_US, run.endUs() / MAX_INTERVAL_COUNT);
+        for (long endUs = stepUs; endUs < run.endUs(); endUs += stepUs) {
+            long toUs = endUs;
+            long fromUs = toUs - Tolerances.GRACE_US;
+            List<FlowHistory> refused = run.flows().parallelStream()
+                    .filter(flow -> !reported.contains(flow) && flow.isRefusedThroughout(fromUs, toUs))
+                    .toList();
+            List<Verdict> witnessed =
+                    searchWitnesses(refused, toUs, fromUs, toUs, (int) (TOTAL_SEARCH_BUDGET * stepUs / run.endUs()))
+                            .stream()
+                            .filter(verdict -> !verdict.witness().paths().isEmpty())
+                            .toList();
+            reported.addAll(report(Violation.FALSE_REFUSAL_DURING_RUN, witnessed, toUs));
+        }
+    }
+
+    private Set<FlowHistory> report(Violation kind, List<Verdict> verdicts, long timeUs) {
         Set<FlowHistory> falselyRefused = new HashSet<>();
         for (Verdict verdict : verdicts) {
             List<int[]> paths = verdict.witness().paths();
             if (!paths.isEmpty()) {
                 falselyRefused.add(verdict.history());
                 String links = paths.stream().map(network::getLinkIds).toList().toString();
-                run.violations().add(Violation.FALSE_REFUSAL, verdict.history(), timeUs, "it fits on " + links);
+                run.violations().add(kind, verdict.history(), timeUs, "it fits on " + links);
             } else if (!verdict.witness().isConclusive()) {
-                run.undetermined().add(Violation.FALSE_REFUSAL, verdict.history(), timeUs, "the search budget ran out");
+                run.undetermined().add(kind, verdict.history(), timeUs, "the search budget ran out");
             }
         }
         return falselyRefused;
@@ -66,7 +112,8 @@ final class RefusalCheck {
      */
     Set<FlowHistory> findJustifiedRefusals(List<FlowHistory> flows, long timeUs) {
         Set<FlowHistory> justified = new HashSet<>();
-        for (Verdict verdict : searchWitnesses(flows, timeUs, timeUs - Tolerances.GRACE_US / 2, timeUs)) {
+        for (Verdict verdict :
+                searchWitnesses(flows, timeUs, timeUs - Tolerances.GRACE_US / 2, timeUs, TOTAL_SEARCH_BUDGET)) {
             if (verdict.witness().paths().isEmpty()) {
                 justified.add(verdict.history());
             }
@@ -75,7 +122,8 @@ final class RefusalCheck {
     }
 
     /** Searches, for the flows that are refused at {@code stateUs}, what was available throughout the range. */
-    private List<Verdict> searchWitnesses(List<FlowHistory> flows, long stateUs, long fromUs, long toUs) {
+    private List<Verdict> searchWitnesses(
+            List<FlowHistory> flows, long stateUs, long fromUs, long toUs, int totalBudget) {
         List<Refusal> refusals = new ArrayList<>();
         for (FlowHistory history : flows) {
             FlowSpec flow = history.findFlowInState(stateUs, FlowState.REFUSED);
@@ -87,24 +135,62 @@ final class RefusalCheck {
             return List.of();
         }
         long[] freeKbps = computeFreeCapacity(fromUs, toUs);
-        int budget = Math.max(MIN_SEARCH_BUDGET, Math.min(TOTAL_SEARCH_BUDGET / refusals.size(), MAX_SEARCH_BUDGET));
+        int budget = Math.max(MIN_SEARCH_BUDGET, Math.min(totalBudget / refusals.size(), MAX_SEARCH_BUDGET));
         return FlatSearch.mapInParallel(network, refusals, Refusal::flow, (refusal, search) -> {
             FlowSpec flow = refusal.flow();
             int source = network.getEndpointSwitch(flow.getSource());
+            FlowHistory history = refusal.history();
             if (run.faults().lacksController(flow, fromUs, toUs)
-                    || run.faults().getSwitchDown(source).overlaps(fromUs, toUs)) {
-                return new Verdict(refusal.history(), new FlatSearch.Result(List.of(), true));
+                    || run.faults().getSwitchDown(source).overlaps(fromUs, toUs)
+                    || isPinnedToLostPath(history, flow, toUs)) {
+                return new Verdict(history, new FlatSearch.Result(List.of(), true));
             }
-            IntSet ownArcs = getReservedArcs(refusal.history(), fromUs, toUs);
-            long ownKbps = getGreatestBandwidthKbps(refusal.history(), fromUs, toUs);
-            return new Verdict(
-                    refusal.history(),
-                    search.findPaths(
-                            flow,
-                            arc -> freeKbps[arc] >= flow.getBandwidthKbps()
-                                    || (ownArcs.contains(arc) && freeKbps[arc] + ownKbps >= flow.getBandwidthKbps()),
-                            budget));
+            IntPredicate isUsable = createCapacityTest(history, flow, freeKbps, fromUs, toUs);
+            FlowHistory reverse = history.getReverse();
+            if (flow.getBidirectional() && reverse != null) {
+                IntPredicate hasReverseCapacity = createCapacityTest(reverse, flow, freeKbps, fromUs, toUs);
+                isUsable = isUsable.and(arc -> hasReverseCapacity.test(arc ^ 1));
+            }
+            if (!flow.getDiversityGroup().isEmpty()) {
+                isUsable = isUsable.and(createGroupTest(history, flow, fromUs, toUs));
+            }
+            return new Verdict(history, search.findPaths(flow, isUsable, budget));
         });
+    }
+
+    /** A pinned flow that has had a path takes no other by itself. */
+    private static boolean isPinnedToLostPath(FlowHistory history, FlowSpec flow, long timeUs) {
+        return flow.getPinned() && !getReservedArcs(history, -NEVER, timeUs).isEmpty();
+    }
+
+    /** Tests whether an arc has room for {@code flow}, which may use the reservations of {@code direction}. */
+    private static IntPredicate createCapacityTest(
+            FlowHistory direction, FlowSpec flow, long[] freeKbps, long fromUs, long toUs) {
+        IntSet ownArcs = getReservedArcs(direction, fromUs, toUs);
+        long ownKbps = getGreatestBandwidthKbps(direction, fromUs, toUs);
+        return arc -> freeKbps[arc] >= flow.getBandwidthKbps()
+                || (ownArcs.contains(arc) && freeKbps[arc] + ownKbps >= flow.getBandwidthKbps());
+    }
+
+    /** Tests whether an arc avoids the links, SRLGs and switches of the other members of the flow's group. */
+    private IntPredicate createGroupTest(FlowHistory history, FlowSpec flow, long fromUs, long toUs) {
+        IntSet risks = new IntOpenHashSet();
+        IntSet switches = new IntOpenHashSet();
+        for (FlowHistory member : membersByGroup.getOrDefault(flow.getDiversityGroup(), List.of())) {
+            if (!member.equals(history)) {
+                getReservedArcs(member, fromUs, toUs).forEach(arc -> {
+                    risks.addAll(getLinkRisks(arc));
+                    switches.addAll(IntList.of(network.getTail(arc), network.getHead(arc)));
+                });
+            }
+        }
+        switches.remove(network.getEndpointSwitch(flow.getDestination()));
+        return arc -> !switches.contains(network.getHead(arc))
+                && getLinkRisks(arc).intStream().noneMatch(risks::contains);
+    }
+
+    private IntList getLinkRisks(int arc) {
+        return network.getRisks(new int[] {arc}, List.of(Diversity.SRLG));
     }
 
     /** An arc that was down, or that leads into an impaired domain, has a hugely negative capacity. */
@@ -116,7 +202,7 @@ final class RefusalCheck {
             freeKbps[arc] = isUnusable ? Long.MIN_VALUE / 2 : network.getCapacityKbps(arc);
         }
         AtomicLongArray reservedKbps = new AtomicLongArray(freeKbps.length);
-        run.flows().parallelStream().forEach(flow -> {
+        run.listDirections().parallelStream().forEach(flow -> {
             long bandwidthKbps = getGreatestBandwidthKbps(flow, fromUs, toUs);
             getReservedArcs(flow, fromUs, toUs).forEach(arc -> reservedKbps.addAndGet(arc, bandwidthKbps));
         });

@@ -44,7 +44,7 @@ record Run(
         scenario.changes().stream().map(Change::flowId).forEach(ids::add);
         List.of(requests, states, paths, packets).forEach(records -> ids.addAll(records.keySet()));
         List<FlowHistory> flows = List.copyOf(ids).parallelStream()
-                .map(id -> new FlowHistory(
+                .map(id -> FlowHistory.create(
                         network,
                         id,
                         requests.getOrDefault(id, List.of()),
@@ -54,6 +54,11 @@ record Run(
                 .toList();
         FaultHistory faults = new FaultHistory(network, evidence.events());
         return new Run(network, faults, flows, evidence.endUs(), new Findings(), new Findings());
+    }
+
+    /** Returns the flows, and the replies of the bidirectional ones. */
+    List<FlowHistory> listDirections() {
+        return flows.stream().flatMap(FlowHistory::streamDirections).toList();
     }
 
     /** Returns the time that a packet takes to cross {@code linkIds}. */

@@ -22,6 +22,8 @@ public enum Violation {
     LATENCY_EXCEEDED,
     EXCLUDED_DOMAIN,
     PATHS_NOT_DIVERSE,
+    DIRECTIONS_DIFFER,
+    GROUP_NOT_DIVERSE,
     // Capacity
     ACTIVE_OVERLOAD,
     RESERVATION_OVERLOAD,
@@ -42,5 +44,13 @@ public enum Violation {
     BYSTANDER_PATH_CHANGED,
     BYSTANDER_PACKET_LOST,
     // Completeness
-    FALSE_REFUSAL
+    FALSE_REFUSAL,
+    // Time bounds
+    SLOW_REROUTE,
+    FALSE_REFUSAL_DURING_RUN;
+
+    /** Returns whether a machine that is too slow for its cluster can cause this in a correct system. */
+    public boolean isTimeBound() {
+        return this == SLOW_REROUTE || this == FALSE_REFUSAL_DURING_RUN;
+    }
 }

@@ -12,6 +12,8 @@ import io.bulkhead.lab.evidence.EvidenceFiles;
 import io.bulkhead.lab.judge.Judge;
 import io.bulkhead.lab.judge.Measures;
 import io.bulkhead.lab.judge.Report;
+import io.bulkhead.lab.judge.TimeBounds;
+import io.bulkhead.lab.judge.Violation;
 import io.bulkhead.lab.process.Directories;
 import io.bulkhead.lab.process.ResourceMonitor;
 import io.bulkhead.lab.workload.Action;
@@ -30,8 +32,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One scenario on a fresh cluster, from the first process to the verdict. */
 public final class LabRun implements AutoCloseable {
-    /** A run fails if the judge finds a violation, or if a process exits that no event killed. */
-    public record Verdict(boolean isPassed, String report, Measures measures) {}
+    /**
+     * A run fails if the judge finds a violation, or if a process exits that no event killed.
+     *
+     * @param isCorrect whether it passed, or only missed a time bound
+     */
+    public record Verdict(boolean isPassed, boolean isCorrect, String report, Measures measures) {}
 
     private final Workload workload;
     private final Scenario scenario;
@@ -40,6 +46,7 @@ public final class LabRun implements AutoCloseable {
     private final PortAllocator ports = new PortAllocator();
     private final Set<String> compromisableGroups = new HashSet<>();
     private HeapPolicy heapPolicy = HeapPolicy.COLLECT_LATE;
+    private TimeBounds timeBounds = TimeBounds.ENFORCED;
     private @Nullable Cluster cluster;
     private @Nullable String unexpectedExit;
     private List<Long> cutWallTimesMs = List.of();
@@ -60,6 +67,10 @@ public final class LabRun implements AutoCloseable {
 
     public void setHeapPolicy(HeapPolicy heapPolicy) {
         this.heapPolicy = heapPolicy;
+    }
+
+    public void setTimeBounds(TimeBounds timeBounds) {
+        this.timeBounds = timeBounds;
     }
 
     /** Plays the scenario on a new deployment for this machine, stops the cluster, and judges the evidence. */
@@ -133,7 +144,7 @@ public final class LabRun implements AutoCloseable {
 
     public Verdict judgeEvidence() throws IOException {
         progress.report("judging the evidence");
-        Report report = Judge.judge(workload, scenario, EvidenceFiles.read(output.root()));
+        Report report = Judge.judge(workload, scenario, EvidenceFiles.read(output.root()), timeBounds);
         report.writeMeasures(output.root());
         List<String> lines = new ArrayList<>();
         lines.add("Peak resident memory on this machine: %.1f GiB".formatted(peakResidentBytes / 0x1p30));
@@ -149,7 +160,11 @@ public final class LabRun implements AutoCloseable {
         }
         Files.write(output.getReportFile(), lines);
         return new Verdict(
-                !report.hasViolations() && unexpectedExit == null, String.join("\n", lines), report.getMeasures());
+                !report.hasViolations() && unexpectedExit == null,
+                report.getViolationCounts().keySet().stream().allMatch(Violation::isTimeBound)
+                        && unexpectedExit == null,
+                String.join("\n", lines),
+                report.getMeasures());
     }
 
     public Cluster getCluster() {

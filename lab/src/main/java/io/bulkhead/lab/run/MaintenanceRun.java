@@ -13,6 +13,7 @@ import io.bulkhead.lab.evidence.EvidenceFiles;
 import io.bulkhead.lab.evidence.PacketRecord;
 import io.bulkhead.lab.judge.Judge;
 import io.bulkhead.lab.judge.Report;
+import io.bulkhead.lab.judge.TimeBounds;
 import io.bulkhead.lab.judge.Violation;
 import io.bulkhead.lab.workload.Scenario;
 import io.bulkhead.lab.workload.Workload;
@@ -54,7 +55,9 @@ public final class MaintenanceRun {
         }
         progress.report("judging the evidence");
         Evidence evidence = EvidenceFiles.read(output.root());
-        return maintenance.createVerdict(Judge.judge(workload, SCENARIO, evidence), evidence.packets(), output);
+        // The evidence lacks the drain, so a refusal during it can look false.
+        return maintenance.createVerdict(
+                Judge.judge(workload, SCENARIO, evidence, TimeBounds.REPORTED), evidence.packets(), output);
     }
 
     private void performMaintenance(Cluster cluster) throws IOException, InterruptedException {
@@ -149,6 +152,6 @@ public final class MaintenanceRun {
                 "%s: %,d packets delivered and %,d lost, of flows that had a path; violations other than the moves: %s"
                         .formatted(isPassed ? "PASS" : "FAIL", countsByDelivery.get(true), lostCount, violations));
         Files.write(output.getReportFile(), lines);
-        return new LabRun.Verdict(isPassed, String.join("\n", lines), report.getMeasures());
+        return new LabRun.Verdict(isPassed, isPassed, String.join("\n", lines), report.getMeasures());
     }
 }

@@ -1,5 +1,6 @@
 package io.bulkhead.lab.judge;
 
+import com.google.common.collect.Lists;
 import io.bulkhead.lab.evidence.EventRecord;
 import io.bulkhead.lab.evidence.Evidence;
 import io.bulkhead.lab.evidence.PacketRecord;
@@ -44,6 +45,7 @@ final class RunBuilder {
     final List<PacketRecord> packets = new ArrayList<>();
 
     int linkLatencyUs = 100;
+    TimeBounds timeBounds = TimeBounds.ENFORCED;
     private final List<EventRecord> events = new ArrayList<>();
     private final List<PathRecord> paths = new ArrayList<>();
 
@@ -102,7 +104,14 @@ final class RunBuilder {
     }
 
     RunBuilder setPaths(String id, long timeMs, @Nullable TablePath active, @Nullable TablePath standby) {
-        paths.add(new PathRecord(1000 * timeMs, id, active, standby));
+        paths.add(new PathRecord(1000 * timeMs, id, false, active, standby));
+        return this;
+    }
+
+    /** Sets the path of the replies to the reversal of {@code forward}. */
+    RunBuilder setReversePath(String id, long timeMs, TablePath forward) {
+        TablePath active = new TablePath(forward.pathId(), Lists.reverse(forward.links()), true);
+        paths.add(new PathRecord(1000 * timeMs, id, true, active, null));
         return this;
     }
 
@@ -128,7 +137,8 @@ final class RunBuilder {
                         END_MS,
                         changes,
                         events.stream().map(EventRecord::event).toList()),
-                new Evidence("test", 1000 * END_MS, events, requests, states, paths, packets));
+                new Evidence("test", 1000 * END_MS, events, requests, states, paths, packets),
+                timeBounds);
     }
 
     private static Link createLink(String id, int latencyUs) {

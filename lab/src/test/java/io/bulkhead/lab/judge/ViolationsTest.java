@@ -223,6 +223,18 @@ class ViolationsTest {
             case BYSTANDER_PATH_CHANGED -> run.setPaths("f", 5000, VIA_B, null);
             case BYSTANDER_PACKET_LOST -> run.addPacket("f", 5000, "1", NO_RULE, "sa");
             case FALSE_REFUSAL -> run.refuse(createFlow("g").addDiversity(Diversity.SRLG));
+            case DIRECTIONS_DIFFER ->
+                run.install(createFlow("g").setBidirectional(true), VIA_B, null).setReversePath("g", -500, VIA_C);
+            case GROUP_NOT_DIVERSE ->
+                run.install(createFlow("g").setBandwidthKbps(1).setDiversityGroup("pair"), VIA_A, null)
+                        .install(createFlow("h").setDiversityGroup("pair"), VIA_B, null);
+            case SLOW_REROUTE -> run.cut(5000, "at").setPaths("f", 7001, VIA_B, null);
+            case FALSE_REFUSAL_DURING_RUN ->
+                run.change("g", 1000, 1, createFlow("g"))
+                        .setState("g", 1100, 1, REFUSED)
+                        .setPaths("g", 5100, VIA_B, null)
+                        .setState("g", 5101, 1, INSTALLED)
+                        .setState("g", END_MS, 1, INSTALLED);
         };
     }
 

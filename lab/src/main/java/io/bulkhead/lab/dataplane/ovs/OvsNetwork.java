@@ -167,7 +167,9 @@ public final class OvsNetwork implements EmulatedNetwork {
         try (EvidenceWriter writer = new EvidenceWriter(outputDirectory.resolve(EvidenceWriter.PATHS_FILE))) {
             PathReplay replay = new PathReplay(topology.getWiring(), flows.getDeclarations(), timeZeroNs, record -> {
                 writer.writePaths(record);
-                packets.addPaths(record);
+                if (!record.isReverse()) {
+                    packets.addPaths(record);
+                }
             });
             for (TableChange change : monitor.getChanges()) {
                 if (change.timeNs() <= endNs) {

@@ -1,4 +1,4 @@
 package io.bulkhead.lab.dataplane.replay;
 
-/** From {@code timeNs} on, new ingress entries for {@code headers} belong to the flow {@code flowId}. */
-public record FlowDeclaration(long timeNs, String flowId, FlowHeaders headers) {}
+/** From {@code timeNs} on, new ingress entries for {@code headers} belong to the flow {@code flowId}, or to its replies. */
+public record FlowDeclaration(long timeNs, String flowId, boolean isReverse, FlowHeaders headers) {}

@@ -33,6 +33,19 @@ public record FlowHeaders(int source, int destination, IpProtocol protocol, int 
 
     /** Returns an Ethernet frame of this flow, without a transport checksum. */
     public byte[] createFrame(Network network) {
+        return createFrame(network, SOURCE_PORT, (short) port);
+    }
+
+    /** Returns a frame with {@code port} as its source port. Its destination port is 0, which no flow matches. */
+    byte[] createReplyFrame(Network network) {
+        return createFrame(network, (short) port, (short) 0);
+    }
+
+    public FlowHeaders swapEndpoints() {
+        return new FlowHeaders(destination, source, protocol, port);
+    }
+
+    private byte[] createFrame(Network network, short sourcePort, short destinationPort) {
         Endpoint sender = network.endpoints().get(source);
         Endpoint receiver = network.endpoints().get(destination);
         boolean isTcp = protocol == IpProtocol.TCP;
@@ -45,7 +58,7 @@ public record FlowHeaders(int source, int destination, IpProtocol protocol, int 
         frame.putShort((short) 0x4500).putShort((short) packetLength).putInt(0);
         frame.put((byte) 64).put((byte) (isTcp ? 6 : 17)).putShort((short) 0);
         frame.putInt(sender.ip()).putInt(receiver.ip());
-        frame.putShort(SOURCE_PORT).putShort((short) port);
+        frame.putShort(sourcePort).putShort(destinationPort);
         if (isTcp) {
             // Sequence and acknowledgement numbers; a header of five words with the ACK flag.
             frame.putLong(0).putShort((short) 0x5010);

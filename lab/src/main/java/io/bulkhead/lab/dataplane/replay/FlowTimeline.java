@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One flow's matches over time, and the paths that the tables give it. */
+/** The matches of one direction of a flow over time, and the paths that the tables give it. */
 final class FlowTimeline {
     /** A flow's ownership of the ingress entries for one match that were created in [fromNs, untilNs). */
     private static final class Claim {
@@ -35,30 +35,34 @@ final class FlowTimeline {
     /** From {@code timeNs} on, {@code claim} takes precedence over the flow's others. */
     private record Step(long timeNs, Claim claim) {}
 
-    private final String flowId;
+    private record Direction(String flowId, boolean isReverse) {
+        Direction(FlowDeclaration declaration) {
+            this(declaration.flowId(), declaration.isReverse());
+        }
+    }
+
+    private final Direction direction;
     private final List<Step> steps = new ArrayList<>(1);
 
-    private FlowTimeline(String flowId) {
-        this.flowId = flowId;
+    private FlowTimeline(Direction direction) {
+        this.direction = direction;
     }
 
     /** {@code declarations} are in time order. */
     static List<FlowTimeline> createTimelines(List<FlowDeclaration> declarations) {
-        Map<String, FlowTimeline> timelines = new LinkedHashMap<>();
+        Map<Direction, FlowTimeline> timelines = new LinkedHashMap<>();
         Map<FlowHeaders, Claim> currentClaims = new HashMap<>();
         for (FlowDeclaration declaration : declarations) {
+            Direction direction = new Direction(declaration);
             Claim claim = currentClaims.get(declaration.headers());
-            if (claim == null || !claim.declaration.flowId().equals(declaration.flowId())) {
+            if (claim == null || !new Direction(claim.declaration).equals(direction)) {
                 if (claim != null) {
                     claim.untilNs = declaration.timeNs();
                 }
                 claim = new Claim(declaration);
                 currentClaims.put(declaration.headers(), claim);
             }
-            timelines
-                    .computeIfAbsent(declaration.flowId(), FlowTimeline::new)
-                    .steps
-                    .add(new Step(declaration.timeNs(), claim));
+            timelines.computeIfAbsent(direction, FlowTimeline::new).steps.add(new Step(declaration.timeNs(), claim));
         }
         return new ArrayList<>(timelines.values());
     }
@@ -94,11 +98,10 @@ final class FlowTimeline {
                 continue;
             }
             Claim claim = step.claim;
-            FlowHeaders headers = claim.declaration.headers();
             Walk active = claim.active;
             if (active == null || active.untilNs() <= interval.fromNs) {
                 Walk previous = active;
-                active = tracer.traceFlow(headers, null, interval.fromNs);
+                active = tracer.traceFlow(claim.declaration, null, interval.fromNs);
                 claim.active = active;
                 if (previous != null && previous.ingressEntry() != active.ingressEntry()) {
                     claim.standby = null;
@@ -108,13 +111,18 @@ final class FlowTimeline {
             TablePath activePath = describeWalk(active, claim);
             if (activePath != null) {
                 if (claim.standby == null || claim.standby.untilNs() <= interval.fromNs) {
-                    claim.standby = tracer.traceFlow(headers, active.ingressEntry(), interval.fromNs);
+                    claim.standby = tracer.traceFlow(claim.declaration, active.ingressEntry(), interval.fromNs);
                 }
                 interval.endBy(claim.standby.untilNs());
-                return new PathRecord(timeUs, flowId, activePath, describeWalk(claim.standby, claim));
+                return new PathRecord(
+                        timeUs,
+                        direction.flowId(),
+                        direction.isReverse(),
+                        activePath,
+                        describeWalk(claim.standby, claim));
             }
         }
-        return new PathRecord(timeUs, flowId, null, null);
+        return new PathRecord(timeUs, direction.flowId(), direction.isReverse(), null, null);
     }
 
     private static @Nullable TablePath describeWalk(Walk walk, Claim claim) {

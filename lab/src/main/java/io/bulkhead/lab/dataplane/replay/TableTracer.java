@@ -49,14 +49,15 @@ final class TableTracer implements Pipeline.Context {
         network = wiring.getNetwork();
     }
 
-    /** Traces a packet with {@code headers} at {@code timeNs}, as if the entry {@code ignored} did not exist. */
-    Walk traceFlow(FlowHeaders headers, @Nullable FlowEntry ignored, long timeNs) {
+    /** Traces a packet of {@code flow} at {@code timeNs}, as if the entry {@code ignored} did not exist. */
+    Walk traceFlow(FlowDeclaration flow, @Nullable FlowEntry ignored, long timeNs) {
+        FlowHeaders headers = flow.headers();
         interval = new Interval(timeNs);
         ignoredEntry = ignored;
         stampingEntry = null;
         switchIndex = wiring.getSwitchOfEndpoint(headers.source());
         Frame frame = forwardFrame(
-                new Frame(headers.createFrame(network)),
+                new Frame(flow.isReverse() ? headers.createReplyFrame(network) : headers.createFrame(network)),
                 network.endpoints().get(headers.source()).port());
         FlowEntry ingressEntry = stampingEntry;
         List<String> linkIds = new ArrayList<>();
