@@ -12,10 +12,13 @@ that passes to another group. The command reads each group's drains, and refuses
 **Failed attempt.** The first fix kept an SRLG shared only while the network had it, and had each group check the elements that left it. A model-made tester
 ended a drain with two changes, a removal and an addition, and with the removal of the whole domain.
 
+**A regression of the second fix.** It moved the check from the groups to the command, and its test no longer drained between the check and the change. A model-made review
+of the changed tests found that such a drain ended silently. The command now reads each group's drains again after that group's step, and changes all groups back if one would end.
+
 **Limit.** The drains of a domain that does not answer are not checked; the command warns of it.
 
 **Rejected design.** Refusing to remove a drained SRLG. An operator who retires a duct would have to undrain it first.
 
 **Cost.** The parent goes on learning which legs are in an SRLG that was once shared.
 
-**Tests.** `NetworkUpdateTest.srlgStaysSharedWithoutABoundaryLink` and `drainedSrlgCannot*`.
+**Tests.** `NetworkUpdateTest.srlgStaysSharedWithoutABoundaryLink`, `drainedSrlgCannot*` and `drainAfterTheCheckRollsTheChangeBack`.

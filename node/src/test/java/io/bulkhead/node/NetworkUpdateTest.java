@@ -70,6 +70,8 @@ final class NetworkUpdateTest {
     private final Deployment hosts;
 
     private final Map<String, ReplicaProcess> processes = new HashMap<>();
+    private String drainedSrlg = "bridge";
+    private volatile String committedSrlg = "";
 
     NetworkUpdateTest(@TempDir Path root) throws IOException {
         this.root = root;
@@ -192,6 +194,32 @@ final class NetworkUpdateTest {
         await().atMost(Duration.ofMinutes(1)).untilAsserted(this::assertHostsHaveMasterInventories);
     }
 
+    @Test
+    void drainAfterTheCheckRollsTheChangeBack() throws IOException {
+        restartWithDrain("other");
+        ParentInventory first = readParent(master);
+        try (NetworkUpdate update = planUpdate(EXTRA_LINKS.formatted(3, "bridge"))) {
+            update.check();
+            restartWithDrain("bridge");
+
+            assertThatThrownBy(() -> update.apply(HostList.createLoopback(HostList.DEFAULT_FIRST_PORT)))
+                    .hasMessageContaining("the drains of [bridge] in group north would end");
+        }
+
+        assertThat(readParent(master).toBuilder().clearRevision().build()).isEqualTo(first);
+        assertThat(readNorth(master).getPrivateSrlgsList()).contains("bridge");
+        await().atMost(Duration.ofMinutes(1)).untilAsserted(this::assertHostsHaveMasterInventories);
+    }
+
+    /** Returns once the domain has committed the drain of {@code srlg} in place of the earlier one. */
+    private void restartWithDrain(String srlg) throws IOException {
+        stopReplicas();
+        drainedSrlg = srlg;
+        committedSrlg = "";
+        startReplicas();
+        await().atMost(Duration.ofMinutes(1)).until(() -> committedSrlg.equals(srlg));
+    }
+
     private Inventories splitNetwork(String json) throws IOException {
         return Inventories.split(
                 NetworkFile.read(Files.writeString(root.resolve("network.json"), json)), new Random(1));
@@ -270,15 +298,20 @@ final class NetworkUpdateTest {
         return getFirstReplica(deployment, "north").readDomainInventory();
     }
 
-    /** Every term stores a drain of the private SRLG "bridge". */
-    private static DomainFactory createDrainingFactory() {
-        Element bridge =
-                Element.newBuilder().setKind(Element.Kind.SRLG).setId("bridge").build();
+    /** Every term stores a drain of {@link #drainedSrlg}. */
+    private DomainFactory createDrainingFactory() {
+        String srlg = drainedSrlg;
         DrainList drains = DrainList.newBuilder()
-                .addDrains(Drain.newBuilder().setElement(bridge))
+                .addDrains(Drain.newBuilder()
+                        .setElement(
+                                Element.newBuilder().setKind(Element.Kind.SRLG).setId(srlg)))
                 .build();
         return (inventory, store, environment, dataPlane) -> {
-            environment.getLog().append(List.of(new Write(DomainTable.DOMAIN_TABLE_DRAINS_VALUE, 0, drains)), () -> {});
+            environment
+                    .getLog()
+                    .append(
+                            List.of(new Write(DomainTable.DOMAIN_TABLE_DRAINS_VALUE, 0, drains)),
+                            () -> committedSrlg = srlg);
             return DomainFactory.STANDARD.createLeader(inventory, store, environment, dataPlane);
         };
     }

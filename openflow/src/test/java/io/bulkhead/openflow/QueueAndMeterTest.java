@@ -41,9 +41,34 @@ class QueueAndMeterTest {
     private final DataPlane dataPlane = new TestReplica(domain).startTerm(1);
     private final byte[] flowFrame = TestFrames.createUdpFrame(SOURCE.getIp(), MATCH.destinationIp(), MATCH.port());
 
+    /** The limits are those of docs/switches.md, with the labels that the switch pushes. */
     @ParameterizedTest
-    @CsvSource({"16,true", "16,false", "240,true", "240,false", "1000,true", "1000,false"})
-    void floodOfShortestFramesStaysWithinReservationWithItsLabels(int reservedKbps, boolean isFromNeighbour) {
+    @CsvSource({
+        "16, true, 18200, 60000",
+        "16, false, 17050, 16000",
+        "240, true, 242200, 607000",
+        "240, false, 240000, 97000",
+        "1000, true, 1001700, 2471000",
+        "1000, false, 1000000, 172000"
+    })
+    void floodOfShortestFramesStaysWithinItsMeterWithItsLabels(
+            int reservedKbps, boolean isFromNeighbour, long maxBitsPerSecond, long maxBurstBits) {
+        Flood flood = sendFlood(reservedKbps, isFromNeighbour);
+
+        assertThat(flood.bitsPerSecond()).isBetween(950L * reservedKbps, maxBitsPerSecond);
+        assertThat(flood.burstBits()).isBetween(8L * 1518, maxBurstBits);
+    }
+
+    /** A slow flow's rate is rounded up, and a route has 1 kbit/s for its probes. No ledger reserves either. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void floodOfShortestFramesStaysWithinReservationWithItsLabels() {
+        assertThat(sendFlood(16, true).bitsPerSecond()).isLessThanOrEqualTo(16_000 + 512 / DURATION_S);
+    }
+
+    private record Flood(long burstBits, long bitsPerSecond) {}
+
+    private Flood sendFlood(int reservedKbps, boolean isFromNeighbour) {
         putRules(QueueClasses.STANDARD, reservedKbps);
         int port = isFromNeighbour ? BOUNDARY_SWITCH_PORT : SOURCE.getSwitchPort();
         byte[] frame = Arrays.copyOf(
@@ -55,12 +80,7 @@ class QueueAndMeterTest {
             domain.timeNs += SECOND_NS / 20;
             sustainedBits += sendUntilMetered(port, frame);
         }
-
-        // A slow flow's rate is rounded up, and a route has 1 kbit/s for its probes.
-        long roundingBits = isFromNeighbour ? 3_000 : reservedKbps < 290 ? 1_000 : 0;
-        assertThat(sustainedBits / DURATION_S)
-                .isBetween(950L * reservedKbps, 1000L * reservedKbps + roundingBits + 512 / DURATION_S);
-        assertThat(burstBits).isBetween(8L * 1518, (isFromNeighbour ? QueueModel.BUFFER_MS : 1000) * reservedKbps);
+        return new Flood(burstBits, sustainedBits / DURATION_S);
     }
 
     @ParameterizedTest

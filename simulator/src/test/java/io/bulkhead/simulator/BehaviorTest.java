@@ -319,12 +319,7 @@ class BehaviorTest {
         }
         fixture.runForMs(10);
 
-        int burstKbit = (int) QueueModel.getHopLimit(
-                        FLOW.getBandwidthKbps(),
-                        QueueModel.getFlowLimit(FLOW.getBandwidthKbps()),
-                        QueueClasses.fromPriority(FLOW.getPriority()))
-                .burstKbit();
-        assertThat(admittedKbit.get())
-                .isBetween(hasMeters ? burstKbit - 40 : 10_000, hasMeters ? burstKbit + 20 : 10_000);
+        // The burst of a hop of priority 0 holds its flow's burst, 3 s of its rate, and 32 probes.
+        assertThat(admittedKbit.get()).isBetween(hasMeters ? 2_950 : 10_000, hasMeters ? 3_010 : 10_000);
     }
 }

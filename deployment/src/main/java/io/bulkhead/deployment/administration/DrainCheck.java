@@ -2,11 +2,12 @@ package io.bulkhead.deployment.administration;
 
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
-import java.io.IOException;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -15,6 +16,9 @@ import java.util.TreeSet;
 final class DrainCheck {
     /** By group: the IDs that it has drained, and that will not be its own. */
     private final Map<String, Set<String>> foreignDrains = new TreeMap<>();
+
+    /** By group: the IDs that will be its own. */
+    private final Map<String, Set<String>> nextIdsByGroup = new HashMap<>();
 
     private final Set<String> gainedIds = new HashSet<>();
 
@@ -54,8 +58,14 @@ final class DrainCheck {
     }
 
     void addDrains(String group, Collection<String> drainedIds, Set<String> nextIds) {
+        nextIdsByGroup.put(group, nextIds);
+        replaceDrains(group, drainedIds);
+    }
+
+    /** {@code group} must have been added. */
+    void replaceDrains(String group, Collection<String> drainedIds) {
         Set<String> ids = new TreeSet<>(drainedIds);
-        ids.removeAll(nextIds);
+        ids.removeAll(Objects.requireNonNull(nextIdsByGroup.get(group)));
         foreignDrains.put(group, ids);
     }
 
@@ -63,11 +73,11 @@ final class DrainCheck {
         return !Collections.disjoint(gainedIds, ids);
     }
 
-    void checkDrains() throws IOException {
+    void checkDrains() throws RefusalException {
         for (Map.Entry<String, Set<String>> drains : foreignDrains.entrySet()) {
             drains.getValue().retainAll(gainedIds);
             if (!drains.getValue().isEmpty()) {
-                throw new IOException("the drains of " + drains.getValue() + " in group " + drains.getKey()
+                throw new RefusalException("the drains of " + drains.getValue() + " in group " + drains.getKey()
                         + " would end, since these pass to another group; undrain them, apply, and drain them again");
             }
         }

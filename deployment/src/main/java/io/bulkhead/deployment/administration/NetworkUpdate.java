@@ -245,16 +245,18 @@ public final class NetworkUpdate implements AutoCloseable {
 
     /** Makes the planned changes, or takes them back if a group refuses. {@code hosts} places the processes of new domains. */
     public void apply(HostList hosts) throws IOException {
-        for (int index = 0; index < steps.size(); index++) {
-            Step step = steps.get(index);
-            try {
+        int appliedCount = 0;
+        try {
+            for (Step step : steps) {
                 applyInventory(step.group, createRequest(step.expected, step.inventory), step.inventory);
-            } catch (RefusalException e) {
-                rollBack(index, e);
-                throw e;
-            } catch (ConnectException e) {
-                throw new IOException(e.getMessage() + INCOMPLETE_HINT, e);
+                appliedCount++;
+                checkLateDrains(step.group);
             }
+        } catch (RefusalException e) {
+            rollBack(appliedCount, e);
+            throw e;
+        } catch (ConnectException e) {
+            throw new IOException(e.getMessage() + INCOMPLETE_HINT, e);
         }
         for (Map.Entry<String, MessageLite> unchanged : unchangedInventories.entrySet()) {
             writeCopies(unchanged.getKey(), unchanged.getValue());
@@ -265,6 +267,13 @@ public final class NetworkUpdate implements AutoCloseable {
         for (String domain : externalDomains) {
             deployment.writeBoundary(flat, domain, hierarchy.getParentGroup(domain));
         }
+    }
+
+    /** An operator can drain an element after {@link #check}, until its group has the new inventory. */
+    private void checkLateDrains(String group) throws IOException {
+        drainCheck.replaceDrains(
+                group, getClient(group).fetchInventory(AdminClient.TIMEOUT).getDrainedIdsList());
+        drainCheck.checkDrains();
     }
 
     /** A flow can take an element into use after {@link #check}. */
