@@ -3,6 +3,7 @@ package io.bulkhead.simulator;
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.PlanFixture.FLOW_KBPS;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +24,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A cut leaves too little capacity, which goes to the highest priority and then to the narrowest flows. */
 class RepairOrderTest {
     private static final int DETOUR_KBPS = 10_000;
+    private static final int LARGE_PLAN_FLOW_COUNT = 400;
+    private static final int NARROW_KBPS = 100;
 
     private Simulation simulation;
     private String directLink;
@@ -46,6 +49,44 @@ class RepairOrderTest {
         assertThat(fixture.flows)
                 .filteredOn(flow -> fixture.getRecord(flow).getState() == FlowState.INSTALLED)
                 .hasSize(6);
+    }
+
+    /** A cut must negotiate the entries that are out of the plan at that moment, which takes seconds if they are thousands. */
+    @Test
+    void preemptionLeavesMostOfAPlanReady() {
+        PlanFixture fixture = createLargeFullPlan();
+        long readyCount = fixture.getParentMetric("plan_entries_ready");
+        fixture.addFlow(fixture.createFlow("a").setPriority(7));
+
+        for (int step = 0; step < 2_000; step++) {
+            fixture.simulation.scheduler().runFor(MILLISECOND_NS);
+            assertThat(fixture.getParentMetric("plan_entries_ready"))
+                    .isGreaterThan(readyCount - LARGE_PLAN_FLOW_COUNT / 2);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void wideFlowThatIsAddedToAFullPlanTakesTheCapacityOfManyLowerPriorities() {
+        PlanFixture fixture = createLargeFullPlan();
+        FlowSpec critical = fixture.addFlow(
+                fixture.createFlow("a").setPriority(7).setBandwidthKbps(LARGE_PLAN_FLOW_COUNT / 2 * NARROW_KBPS));
+        fixture.waitUntilPlanned();
+
+        fixture.cutLinks("b-e");
+        fixture.waitUntilResolved();
+
+        assertThat(fixture.getRecord(critical).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
+    private static PlanFixture createLargeFullPlan() {
+        PlanFixture fixture = new PlanFixture(1, LARGE_PLAN_FLOW_COUNT * NARROW_KBPS, WIDE_KBPS, 20);
+        fixture.simulation.checker().setPacketInterval(SECOND_NS);
+        fixture.cutLinks("d-e");
+        IntStream.range(0, LARGE_PLAN_FLOW_COUNT)
+                .forEach(count -> fixture.addFlow(fixture.createFlow("a").setBandwidthKbps(NARROW_KBPS)));
+        fixture.waitUntilPlanned();
+        return fixture;
     }
 
     @Test

@@ -17,8 +17,11 @@ import java.util.Queue;
  * again after it.
  */
 final class Preemptions {
-    /** A domain does not name its full links, so every entry through it is a candidate. This bounds the work of one refusal. */
-    private static final int MAX_EVICTION_COUNT = 2_048;
+    /**
+     * A domain does not name its full links, so every entry through it is a candidate. An evicted entry is missing if the risk
+     * fails, so only this many are out at a time.
+     */
+    private static final int MAX_EVICTION_COUNT = 64;
 
     /** The entries to negotiate again, once the evicted ones have left the overlay. */
     final ArrayDeque<Entry> preemptingEntries = new ArrayDeque<>();
@@ -37,14 +40,16 @@ final class Preemptions {
 
     /** Returns whether {@code entry} has evicted others, and is queued again. An initial entry had its turn before them. */
     boolean evictFor(Entry entry, boolean isInitial, Shortage shortage) {
-        if (refusedEpochs.put(entry.flow.key, entry.epoch) == entry.epoch || isInitial) {
+        if (refusedEpochs.put(entry.flow.key, entry.epoch) == entry.epoch
+                || isInitial
+                || evictedKeys.size() >= MAX_EVICTION_COUNT) {
             return false;
         }
         List<Entry> evicted = plan.entries.committableSlots.stream()
                 .mapToObj(plan.entries::getEntry)
                 .filter(other -> Entry.BY_PRIORITY.compare(entry, other) < 0 && crossesShortage(other, shortage))
                 .sorted(Entry.BY_URGENCY.reversed())
-                .limit(MAX_EVICTION_COUNT)
+                .limit(MAX_EVICTION_COUNT - evictedKeys.size())
                 .toList();
         for (Entry other : evicted) {
             plan.invalidateEntry(other);
