@@ -14,6 +14,7 @@ they exceed the capacity. The closed port had two further effects, which are kep
 route that gets a stale path's label again is failed.
 
 **Limit.** An overbooked port stays closed until its stale paths end, also to a flow that would fit, since the parent would offer the same path again.
+A flow that moves counts with its old and its new path, so a move can close a port that is over half full.
 
 **Cost.** New fields in the Welcome and in a retiring path's record.
 

@@ -140,6 +140,8 @@ final class CommandProcessor {
     private void answerReserve(Reserve reserve) {
         if (reserve.hasRepairRank()) {
             localRouter.routeYieldingFlows(reserve.getRepairRank());
+        } else if (reserve.getPlan() == 0 && !reserve.getDryRun()) {
+            localRouter.routeAllYieldingFlows();
         }
         IngressFlow flow = startsAtEndpoint(reserve.getRequest()) ? flows.findFlow(reserve.getFlowKey()) : null;
         IngressFlow reverse =

@@ -65,6 +65,13 @@ final class LocalRouter {
         }
     }
 
+    /** A request or a retry of the parent is less urgent than every repair, and must not take a waiting one's capacity. */
+    void routeAllYieldingFlows() {
+        if (queue.hasYieldingFlows()) {
+            routeYieldingFlows(RepairRanks.COUNT);
+        }
+    }
+
     private void routeQueuedFlows(int maxRank, int limit) {
         for (int count = 0; count < limit; count++) {
             IngressFlow flow = queue.pollFlow(maxRank);

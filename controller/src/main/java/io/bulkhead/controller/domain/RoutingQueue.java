@@ -80,6 +80,10 @@ final class RoutingQueue {
         return hasResumed;
     }
 
+    boolean hasYieldingFlows() {
+        return !yieldingFlows.isEmpty();
+    }
+
     boolean hasQueuedFlows() {
         return queuedCount > 0;
     }
