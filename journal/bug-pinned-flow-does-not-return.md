@@ -18,3 +18,14 @@ returns only if it is the best one. The parent knows only a hash of its links.
 **Cost.** A new table in a region's store, of at most 32,768 legs.
 
 **Tests.** `PinnedFlowTest.flowsReturnToTheirPathsInRegions` and `flowReturnsAfterAChildHasLostItsRecordsOfPinnedLegs`.
+
+## With one path that the region had restored
+
+**Found by** `PinnedFlowTest.flowsReturnAcrossRegions`, which failed in the build.
+
+**Symptom.** A pinned, diverse flow inside one region had a path through another region. It never regained that path once its region had restored the other one.
+
+**Cause.** The top group names the surviving path by the ID that the region has reported for it. The region took that ID for a first leg and passed it to
+the source domain, which has no such leg and offered nothing.
+
+**Fix.** The region looks the ID up among the flow's paths, and keeps the new legs disjoint from that path. It has no cost.

@@ -2,6 +2,7 @@ package io.bulkhead.routing;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,11 @@ public record RegionLeg(long id, RouteRecord route) {
         }
         long hash = hasher.hash().asLong();
         return hash == 0 ? 1 : hash;
+    }
+
+    /** Returns the ID under which a region's parent knows a path that the region has placed. */
+    public static long computePathId(PathRecord path) {
+        return path.getFirstLegId() + (path.hasRoute() ? computeId(path.getRoute()) : 0);
     }
 
     /** Divides all of a route's visits to this region into one leg for each. */

@@ -11,8 +11,10 @@ import io.bulkhead.routing.RelatedPaths.GroupPath;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A parent's request for legs, resolved against a region's inventory and the legs that it has. Immutable. */
@@ -48,7 +50,8 @@ public final class RegionRequest {
         for (long legId : message.getFixedLegIdsList()) {
             RegionLeg leg = findLeg.apply(legId);
             isImpossible |= leg == null && demand.isOutside(demand.sourceDomain());
-            fixedPaths.add(createPart(legId, leg).build());
+            fixedPaths.add(findOwnPath(legId, ingressPaths)
+                    .orElseGet(() -> createPart(legId, leg).build()));
         }
         List<GroupPath> groupPaths = new ArrayList<>(0);
         for (long legId : message.getGroupLegIdsList()) {
@@ -118,6 +121,14 @@ public final class RegionRequest {
                 : EndpointEntry.newBuilder()
                         .setDomain(topology.getOutsideDomain())
                         .build();
+    }
+
+    /** The parent knows a path that the region has placed as one first leg, whose ID no child has. */
+    private static Optional<PathRecord> findOwnPath(long legId, @Nullable List<PathRecord> ingressPaths) {
+        return Stream.ofNullable(ingressPaths)
+                .flatMap(List::stream)
+                .filter(path -> RegionLeg.computePathId(path) == legId)
+                .findFirst();
     }
 
     /** The region passes the IDs of first legs through unchanged, so one that it does not know is a child's. */

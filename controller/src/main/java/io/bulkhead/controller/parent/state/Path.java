@@ -127,7 +127,6 @@ public final class Path {
 
     /** Returns the ID under which a region's parent knows a path that the region has placed. */
     public long computeLegId() {
-        PathRecord path = getRecord();
-        return path.getFirstLegId() + (path.hasRoute() ? RegionLeg.computeId(path.getRoute()) : 0);
+        return RegionLeg.computePathId(getRecord());
     }
 }
