@@ -15,4 +15,4 @@ is delivered until either comes back.
 **Options, judged by reading and not built.** Waiting for the switch keeps the deletes of a really dead one pending for ever, and a pending flow keeps `network apply` from removing that switch.
 It needs that removal to complete such deletes first. Waiting for the next domain would let any transit domain keep another's deletes pending.
 
-**Test.** `EarlyDeleteTest.fencedSwitchDeliversNoDeletedFlowThroughItsOwnBoundaryPort`, expected to fail.
+**Test.** `EarlyDeleteTest.fencedSwitchDeliversNoDeletedFlowThroughItsOwnBoundaryPort` and `lyingRegionCannotConfirmARemovalThatItOmits`, both expected to fail.

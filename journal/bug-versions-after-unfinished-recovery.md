@@ -9,4 +9,8 @@ issued the same versions and labels again.
 
 **Cost.** None that matters: each such election uses up about 2^37 of the 2^58 versions.
 
+**The other seeds of that sweep** overbooked a link inside a region. In 21544384 a lying region had admitted the flow, and the inspection after its release evicted nothing. In 21546195 a
+region had not adopted a flow's paths after it and the source domain lost their disks. Neither is traced to its root. No link was overbooked in 900 three-tier seeds of the present
+code with frequent losses of disks, and two scripted attempts to make a region confirm an obsolete status failed.
+
 **Test.** `RegionRecoveryTest.disksFromAnUnfinishedRecoveryReuseNoPathVersion`.

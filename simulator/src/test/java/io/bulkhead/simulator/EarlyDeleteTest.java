@@ -42,6 +42,24 @@ class EarlyDeleteTest {
         assertThat(fixture.isForwarding(flow)).isFalse();
     }
 
+    /** Only the region can see its switches. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void lyingRegionCannotConfirmARemovalThatItOmits() {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("a", "west", "b", "west"), "200 a b c");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "b"), 2_000);
+        long key = fixture.getRecord(flow).getKey();
+        ScriptedLiar.Script script = fixture.liar.getScript("west");
+        script.commandFilter =
+                commands -> commands.toBuilder().clearRemovedFlows().build();
+        script.reportFilter = report -> report.toBuilder().addRemovedFlows(key).build();
+
+        fixture.deleteFlow(flow, 5_000);
+
+        assertThat(fixture.isForwarding(flow) && fixture.getRecord(flow).getState() == FlowState.DELETED)
+                .isFalse();
+    }
+
     /** A fence blocks only interior links, and the next domain fails before it has removed its hop. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)

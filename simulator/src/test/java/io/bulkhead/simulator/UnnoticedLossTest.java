@@ -14,6 +14,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The top group has lost state, and some of its children cannot tell. It must still remove nothing. */
 class UnnoticedLossTest {
@@ -28,6 +29,18 @@ class UnnoticedLossTest {
 
         fixture.cluster.getGroup(childId).loseDisks(hasOldDisks, SECOND_NS);
         parent.loseDisks(hasOldDisks, 3 * SECOND_NS);
+        fixture.runForMs(15_000);
+
+        assertThat(fixture.isForwarding(flow)).isTrue();
+    }
+
+    /** This looks like a new deployment on switches that have an earlier one's rules. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowsStayWhenEveryGroupLosesItsDisks() {
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "d"), 2_000);
+
+        fixture.cluster.getGroups().forEach(group -> group.loseDisks(false, SECOND_NS));
         fixture.runForMs(15_000);
 
         assertThat(fixture.isForwarding(flow)).isTrue();
