@@ -1,15 +1,24 @@
-# A full link made a drain `blocked`
+# A full link blocked the moves of its own flows
 
-**Found by** a model-made tester. Four flows filled the links that their old and new paths share. Two moved, and the drain was `blocked` with `no_capacity`.
+**Found by** two model-made testers. Twenty flows filled a link that their old and new paths share. A drain of another link showed `blocked` with `no_capacity`,
+a reoptimization moved one flow, and an import that changed only priorities was refused for up to 21 s.
 
 **Cause.** A moving flow is reserved twice on a shared link, so the residual is negative. That took the credit of the next flow's own reservation.
-Two such refusals counted as final.
+Also, while a silent switch had a stale path anywhere in a domain, every negative residual there counted as a conflict with it.
 
-**Failed attempt.** Counting a negative residual as zero beside a credit let all flows move at once (920257f6). It also let flows keep a link that a released liar
-had overbooked, which nine cases of `LiarRecoveryTest` showed. The ledger cannot tell the two kinds of deficit apart.
+**Failed attempts.**
 
-**Fix.** A scan forgets the `no_capacity` refusals if any flow has moved since the last scan. So such a flow is blocked only when nothing moves any more.
+- Counting a negative residual as zero beside any credit (920257f6) let flows keep a link that a released liar had overbooked, which nine cases of
+  `LiarRecoveryTest` showed. The ledger cannot tell the two kinds of deficit apart.
+- Forgetting a drain's `no_capacity` refusals whenever a flow has moved (3e78479c) moved two flows a second, and helped only drains. It stays, for a flow
+  that needs the free part of a link on which others are moving.
 
-**Cost.** Over a link with no room at all, flows move one at a time, two a second.
+**Fix.** The group that routes a flow knows whether an inspection has evicted one of its paths. If not, its request has `keeps_reservations`, and every tier accepts a link
+on which one present path has the whole requested bandwidth. That never raises the link's load, since a flow sends on one version at a time.
+A domain counts stale paths by link, and only those links have conflicts.
 
-**Test.** `DrainProgressTest.flowsMoveOverLinksThatTheyFill`.
+**Cost.** One more field in `LegRequest`. A child that ignores it behaves as before.
+
+**Limit.** A link that a stale path crosses may really be overloaded, so a move needs free capacity there until the silent switch returns or is fenced.
+
+**Tests.** `FullLinkTest`, `StalePathTest.flowMovesOverAFullLinkThatNoStalePathCrosses`, `DrainProgressTest.flowsMoveOverLinksThatTheyFill`.

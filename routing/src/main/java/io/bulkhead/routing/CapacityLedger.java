@@ -1,6 +1,10 @@
 package io.bulkhead.routing;
 
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** The unreserved capacity of each directed interior link. It admits nothing itself: a residual may be negative. */
 public final class CapacityLedger {
@@ -12,7 +16,11 @@ public final class CapacityLedger {
     /** The residuals of the ledger that this one follows, when it last did. */
     private final long[] baseResidualsKbps;
 
+    /** By directed link: the paths that a silent switch may still use. They can exceed its capacity. */
+    private final int[] stalePathCounts;
+
     CapacityLedger(InteriorGraph graph) {
+        stalePathCounts = new int[2 * graph.getLinkCount()];
         residualsKbps = new long[2 * graph.getLinkCount()];
         Arrays.setAll(residualsKbps, directedLink -> graph.capacitiesKbps[directedLink >> 1]);
         baseResidualsKbps = residualsKbps.clone();
@@ -36,6 +44,40 @@ public final class CapacityLedger {
 
     public void release(Leg leg, long bandwidthKbps) {
         reserve(leg, -bandwidthKbps);
+    }
+
+    public void changeStalePathCount(Leg leg, int change) {
+        for (int link : leg.links) {
+            stalePathCounts[link] += change;
+        }
+    }
+
+    public boolean hasStalePaths(int directedLink) {
+        return stalePathCounts[directedLink] > 0;
+    }
+
+    /** Runs {@code action} with {@code credits}, which are those of one direction of {@code load}, counted as free. */
+    <T> T runWithCredits(InteriorCondition.Load load, List<Reservation> credits, Supplier<T> action) {
+        credits.forEach(credit -> release(credit.leg(), credit.bandwidthKbps()));
+        Int2LongMap savedResidualsKbps = new Int2LongArrayMap();
+        for (Reservation credit : credits) {
+            if (load.keepsReservations() && credit.bandwidthKbps() >= load.bandwidthKbps()) {
+                for (int link : credit.leg().links) {
+                    if (residualsKbps[link] < load.bandwidthKbps()
+                            && residualsKbps[link] > -EXCLUSION_KBPS / 2
+                            && !hasStalePaths(link)) {
+                        savedResidualsKbps.put(link, residualsKbps[link]);
+                        residualsKbps[link] = load.bandwidthKbps();
+                    }
+                }
+            }
+        }
+        try {
+            return action.get();
+        } finally {
+            savedResidualsKbps.forEach((link, residualKbps) -> residualsKbps[link] = residualKbps);
+            credits.forEach(credit -> reserve(credit.leg(), credit.bandwidthKbps()));
+        }
     }
 
     public long getResidualKbps(int directedLink) {

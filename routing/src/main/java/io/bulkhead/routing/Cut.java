@@ -69,6 +69,7 @@ public final class Cut {
                 .newHasher()
                 .putLong(requests.demand().bandwidthKbps())
                 .putBoolean(requests.demand().spec().getBidirectional())
+                .putBoolean(requests.keepsReservations())
                 .putInt(directedLinks.length);
         for (int link : directedLinks) {
             hasher.putInt(link)

@@ -27,7 +27,8 @@ final class InteriorCondition implements Condition {
     record Load(
             long bandwidthKbps,
             List<Reservation> credits,
-            @Nullable List<Reservation> reverseCredits) {}
+            @Nullable List<Reservation> reverseCredits,
+            boolean keepsReservations) {}
 
     private final InteriorPathFinder finder;
     private final InteriorState state;
@@ -55,7 +56,7 @@ final class InteriorCondition implements Condition {
 
     /** {@code keyedHash} keeps the parent from guessing the interior. */
     long computeId(HashFunction keyedHash) {
-        Hasher hasher = keyedHash.newHasher().putLong(load.bandwidthKbps);
+        Hasher hasher = keyedHash.newHasher().putLong(load.bandwidthKbps).putBoolean(load.keepsReservations);
         putCredits(hasher, load.credits);
         if (load.reverseCredits != null) {
             putCredits(hasher, load.reverseCredits);

@@ -5,7 +5,6 @@ import static io.bulkhead.routing.InteriorState.ARC_SIZE;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -78,22 +77,12 @@ final class InteriorPathFinder {
     /** Runs {@code search} with the credits counted as free. A bidirectional flow also needs each link's opposite direction. */
     <T> T runWithCredits(InteriorCondition.Load load, Supplier<T> search) {
         if (load.reverseCredits() != null) {
-            applyCredits(load.reverseCredits(), 1);
-            reverseResidualsKbps = residualsKbps.clone();
-            applyCredits(load.reverseCredits(), -1);
+            reverseResidualsKbps = ledger.runWithCredits(load, load.reverseCredits(), residualsKbps::clone);
         }
-        applyCredits(load.credits(), 1);
         try {
-            return search.get();
+            return ledger.runWithCredits(load, load.credits(), search);
         } finally {
-            applyCredits(load.credits(), -1);
             reverseResidualsKbps = null;
-        }
-    }
-
-    private void applyCredits(List<Reservation> credits, int sign) {
-        for (Reservation credit : credits) {
-            ledger.release(credit.leg(), sign * credit.bandwidthKbps());
         }
     }
 

@@ -88,7 +88,8 @@ public final class InteriorRouter {
                 mergeCredits(request.getCreditsList(), ingressCredits, findLeg),
                 request.getBidirectional()
                         ? mergeCredits(request.getReverseCreditsList(), reverseIngressCredits, findLeg)
-                        : null);
+                        : null,
+                request.getKeepsReservations());
         LegOffer offer = finder.runWithCredits(load, () -> requestSolver.solveRequest(request, findLeg));
         if (offer.answer().getCorrection().getCapacityLimited()) {
             finder.watchFullLinks(shortages);
@@ -169,7 +170,7 @@ public final class InteriorRouter {
     public LocalPlacement placeLocalFlow(
             FlowSpec spec, int sourceSwitch, int destinationSwitch, List<Reservation> credits, @Nullable Leg survivor) {
         InteriorCondition.Load load =
-                new InteriorCondition.Load(Integer.toUnsignedLong(spec.getBandwidthKbps()), credits, null);
+                new InteriorCondition.Load(Integer.toUnsignedLong(spec.getBandwidthKbps()), credits, null, true);
         return finder.runWithCredits(load, () -> {
             boolean canKeepSurvivor = survivor != null
                     && survivor.getStartSwitch() == sourceSwitch

@@ -2,6 +2,7 @@ package io.bulkhead.routing;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import java.util.BitSet;
 import java.util.List;
@@ -21,13 +22,24 @@ public final class Negotiation {
      * @param singlePath seek one path, whatever the flow's diversity
      * @param avoidedDomains by domain number: domains that may carry no transit leg
      * @param avoidedLinks by boundary link number
+     * @param keepsReservations see {@link LegRequest#getKeepsReservations}
      */
     public record Options(
             List<PathRecord> heldPaths,
             @Nullable PathRecord survivor,
             boolean singlePath,
             BitSet avoidedDomains,
-            BitSet avoidedLinks) {
+            BitSet avoidedLinks,
+            boolean keepsReservations) {
+        public Options(
+                List<PathRecord> heldPaths,
+                @Nullable PathRecord survivor,
+                boolean singlePath,
+                BitSet avoidedDomains,
+                BitSet avoidedLinks) {
+            this(heldPaths, survivor, singlePath, avoidedDomains, avoidedLinks, false);
+        }
+
         boolean avoidsSameElements(Options other) {
             return avoidedDomains.equals(other.avoidedDomains) && avoidedLinks.equals(other.avoidedLinks);
         }

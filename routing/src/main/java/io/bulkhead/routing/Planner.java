@@ -70,7 +70,7 @@ final class Planner {
         this.outsideView = outsideView;
         this.demand = demand;
         this.options = options;
-        requests = new RequestFactory(demand, options.heldPaths(), related);
+        requests = new RequestFactory(demand, options.heldPaths(), related, options.keepsReservations());
         search = new CandidateSearch(demand, options, related, findings);
         survivor = search.needsPair() ? options.survivor() : null;
         initialSurvivor = survivor;

@@ -71,7 +71,8 @@ public final class RegionRequest {
                         reverseIngressPaths != null
                                 ? reverseIngressPaths
                                 : resolveCredits(message.getReverseCreditsList(), findLeg),
-                        groupPaths));
+                        groupPaths),
+                message.getKeepsReservations());
         isImpossible |= getExcludedDomains().stream().anyMatch(demand::isEndDomain);
     }
 

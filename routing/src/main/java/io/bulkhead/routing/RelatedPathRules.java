@@ -7,7 +7,6 @@ import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.RelatedPaths.GroupPath;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /** What {@link RelatedPaths} add to the searches and the requests of a negotiation. */
 final class RelatedPathRules {
@@ -23,27 +22,6 @@ final class RelatedPathRules {
                     .withoutSrlgs(Ints.toArray(path.record().getSharedSrlgsList()));
         }
         return result;
-    }
-
-    /**
-     * Returns whether a directed link has the bandwidth in both directions. Each direction of the flow is credited with
-     * its own reservations only.
-     *
-     * @param heldLinks the links that the negotiation holds, in both directions
-     */
-    static IntPredicate createBidirectionalCapacityTest(
-            long bandwidthKbps,
-            long[] residualKbps,
-            int[] heldLinks,
-            List<PathRecord> forwardPaths,
-            List<PathRecord> reversePaths) {
-        return link -> {
-            long requiredKbps = Ints.contains(heldLinks, link ^ 1) ? 0 : bandwidthKbps;
-            return Ints.contains(heldLinks, link)
-                    || (residualKbps[link] + RequestFactory.sumCreditsKbps(forwardPaths, link) >= requiredKbps
-                            && residualKbps[link ^ 1] + RequestFactory.sumCreditsKbps(reversePaths, link ^ 1)
-                                    >= requiredKbps);
-        };
     }
 
     /** Adds the legs that {@code related} has in {@code domain} to that domain's request. */

@@ -14,8 +14,9 @@ import java.util.function.LongConsumer;
  * Turns one flow's candidates into requests to their domains.
  *
  * @param heldPaths the flow's present reservations, whose bandwidth the new paths may use
+ * @param keepsReservations see {@link LegRequest#getKeepsReservations}
  */
-record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths related) {
+record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths related, boolean keepsReservations) {
     /** A full matrix costs a domain one search for each port, and saves rounds only if the domain keeps failing. */
     private static final int ALL_ROWS_FAILURE_COUNT = 3;
 
@@ -23,17 +24,34 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
     IntPredicate createCapacityTest(long[] residualKbps, int[] heldLinks) {
         long bandwidthKbps = demand.bandwidthKbps();
         List<PathRecord> creditedPaths = related.addReplacedPaths(heldPaths);
-        if (demand.spec().getBidirectional()) {
-            return RelatedPathRules.createBidirectionalCapacityTest(
-                    bandwidthKbps,
-                    residualKbps,
-                    heldLinks,
-                    creditedPaths,
-                    related.addReplacedPaths(related.reversePaths()));
+        if (!demand.spec().getBidirectional()) {
+            return link ->
+                    hasCapacity(residualKbps, creditedPaths, link, bandwidthKbps) || Ints.contains(heldLinks, link);
         }
-        return link -> residualKbps[link] >= bandwidthKbps
-                || Ints.contains(heldLinks, link)
-                || residualKbps[link] + sumCreditsKbps(creditedPaths, link) >= bandwidthKbps;
+        // Each direction is credited with its own reservations only. The negotiation holds its links in both.
+        List<PathRecord> reversePaths = related.addReplacedPaths(related.reversePaths());
+        return link -> {
+            long requiredKbps = Ints.contains(heldLinks, link ^ 1) ? 0 : bandwidthKbps;
+            return Ints.contains(heldLinks, link)
+                    || (hasCapacity(residualKbps, creditedPaths, link, requiredKbps)
+                            && hasCapacity(residualKbps, reversePaths, link ^ 1, requiredKbps));
+        };
+    }
+
+    private boolean hasCapacity(long[] residualKbps, List<PathRecord> creditedPaths, int link, long requiredKbps) {
+        return residualKbps[link] >= requiredKbps
+                || residualKbps[link] + sumCreditsKbps(creditedPaths, link) >= requiredKbps
+                || (keepsReservations && hasFullCredit(creditedPaths, link));
+    }
+
+    private boolean hasFullCredit(List<PathRecord> paths, int directedLink) {
+        for (PathRecord path : paths) {
+            if (Integer.toUnsignedLong(path.getBandwidthKbps()) >= demand.bandwidthKbps()
+                    && path.getRoute().getLinksList().contains(directedLink)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     static long sumCreditsKbps(List<PathRecord> paths, int directedLink) {
@@ -73,6 +91,7 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
                 .setNodeDisjoint(demand.rules().node())
                 .setSrlgDisjoint(demand.rules().srlg())
                 .setBidirectional(demand.spec().getBidirectional())
+                .setKeepsReservations(keepsReservations)
                 .setNeedsConditions(findings.needsConditions)
                 .setNeedsAllRows(findings.getFailureCount(plan.domain) >= ALL_ROWS_FAILURE_COUNT);
         for (PathRecord path : fixedPaths) {

@@ -1,6 +1,7 @@
 package io.bulkhead.simulator;
 
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
+import static io.bulkhead.simulator.TestNetworks.NARROW_KBPS;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.TestNetworks.createFlow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,12 +37,28 @@ class StalePathTest {
         assertThat(putFlow(fixture, 3, 1_000)).isEqualTo(FlowState.INSTALLED);
     }
 
+    @Test
+    void flowMovesOverAFullLinkThatNoStalePathCrosses() {
+        ContainmentFixture fixture = failPathOfDisconnectedSwitch(false);
+        FlowSpec flow = createFlow(2, NARROW_KBPS).toBuilder()
+                .setSource(getEndpointId("e", 1))
+                .setDestination(getEndpointId("a", 2))
+                .build();
+        fixture.putFlow(flow, 2_000);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+
+        fixture.putFlow(flow.toBuilder().setPriority(7).build(), 2_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
     private static ContainmentFixture failPathOfDisconnectedSwitch(boolean hasFailover) {
         NetworkBuilder builder = new NetworkBuilder();
-        List<Switch> source = builder.addDomain("a", 2);
+        List<Switch> source = builder.addDomain("a", 3);
         Switch transit = builder.addDomain("b", 1).get(0);
         Switch destination = builder.addDomain("e", 2).get(1);
         builder.addLink(source.get(0), source.get(1), 100, WIDE_KBPS, List.of());
+        builder.addLink(source.get(1), source.get(2), 100, NARROW_KBPS, List.of());
         builder.addLink(source.get(1), transit, 100, EXIT_KBPS, List.of());
         String fastLink = builder.addLink(transit, destination, 100, WIDE_KBPS, List.of());
         builder.addLink(transit, destination, 900, WIDE_KBPS, List.of());

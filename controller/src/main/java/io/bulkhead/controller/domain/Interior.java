@@ -6,6 +6,7 @@ import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.routing.CapacityLedger;
 import io.bulkhead.routing.InteriorGraph;
 import io.bulkhead.routing.InteriorRouter;
 import io.bulkhead.routing.Leg;
@@ -217,20 +218,30 @@ final class Interior {
     /** Counts a path that a silent switch may still use. */
     void addStalePath(Leg leg, long bandwidthKbps, int routeLabel) {
         stalePathCount++;
+        router.getLedger().changeStalePathCount(leg, 1);
         reserve(leg, bandwidthKbps);
         portLoads.addStalePath(leg, routeLabel);
     }
 
     void removeStalePath(Leg leg, long bandwidthKbps, int routeLabel) {
         stalePathCount--;
+        router.getLedger().changeStalePathCount(leg, -1);
         release(leg, bandwidthKbps);
         portLoads.removeStalePath(leg, routeLabel);
     }
 
     /** Returns whether a reservation on {@code leg} may have been admitted into capacity that a stale path uses. */
     boolean conflictsWithStalePaths(Leg leg, List<Reservation> credits) {
-        return stalePathCount > 0
-                && (!hasCapacity(leg, 0, credits) || (leg.hasExitPort() && network.isPortClosed(leg.getExitPort())));
+        if (stalePathCount == 0) {
+            return false;
+        }
+        CapacityLedger ledger = router.getLedger();
+        for (int link : leg.getLinks()) {
+            if (ledger.hasStalePaths(link) && ledger.getResidualKbps(link) + sumCredits(credits, link) < 0) {
+                return true;
+            }
+        }
+        return leg.hasExitPort() && network.isPortClosed(leg.getExitPort());
     }
 
     /** Returns the sum of the reservations on all directed links. */

@@ -165,6 +165,11 @@ final class RegionPlanner {
 
     void addRequest(Reserve reserve, long nowNs) {
         LegRequest message = reserve.getRequest();
+        Flow flow = context.flows().findByKey(reserve.getFlowKey());
+        if (flow != null && FlowRules.hasOverbookedPath(flow)) {
+            // The parent does not know which of the region's own paths are evicted.
+            message = message.toBuilder().clearKeepsReservations().build();
+        }
         RegionRequest resolved = new RegionRequest(
                 context.topology(),
                 message,

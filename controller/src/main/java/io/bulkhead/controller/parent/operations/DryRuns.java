@@ -33,6 +33,7 @@ final class DryRuns implements Negotiator.Listener<DryRuns.DryRun> {
         final FlowSpec spec;
         final List<PathRecord> heldPaths;
         final RelatedPaths relatedPaths;
+        final boolean keepsReservations;
         final Consumer<Placement> onResult;
         boolean isEnded;
 
@@ -45,11 +46,13 @@ final class DryRuns implements Negotiator.Listener<DryRuns.DryRun> {
                 FlowSpec spec,
                 List<PathRecord> heldPaths,
                 RelatedPaths relatedPaths,
+                boolean keepsReservations,
                 Consumer<Placement> onResult) {
             super(key, spec.getBidirectional() ? key + 1 : 0, spec.getBandwidthKbps());
             this.spec = spec;
             this.heldPaths = heldPaths;
             this.relatedPaths = relatedPaths;
+            this.keepsReservations = keepsReservations;
             this.onResult = onResult;
             isDryRun = true;
         }
@@ -85,7 +88,8 @@ final class DryRuns implements Negotiator.Listener<DryRuns.DryRun> {
         } else if (stored != null) {
             related = new RelatedPaths(List.of(), related.groupPaths(), listPaths(stored));
         }
-        DryRun run = new DryRun(nextKey, spec, heldPaths, related, onResult);
+        boolean keepsReservations = stored != null && FlowRules.canKeepReservations(stored);
+        DryRun run = new DryRun(nextKey, spec, heldPaths, related, keepsReservations, onResult);
         nextKey += 2;
         runs.add(run);
         beginNegotiation(run);
@@ -104,7 +108,12 @@ final class DryRuns implements Negotiator.Listener<DryRuns.DryRun> {
 
     private void beginNegotiation(DryRun run) {
         Negotiation.Options options = new Negotiation.Options(
-                run.heldPaths, null, run.pairRefusal != null, avoidedDomains.get(), new BitSet());
+                run.heldPaths,
+                null,
+                run.pairRefusal != null,
+                avoidedDomains.get(),
+                new BitSet(),
+                run.keepsReservations);
         negotiator.beginNegotiation(run, new Negotiation(run.spec, options, run.relatedPaths));
     }
 

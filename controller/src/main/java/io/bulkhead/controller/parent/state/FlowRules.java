@@ -102,6 +102,15 @@ public final class FlowRules {
                 .anyMatch(predicate);
     }
 
+    /** Returns whether {@code flow} has reservations, and none that an inspection has evicted. */
+    public static boolean canKeepReservations(Flow flow) {
+        return hasLivePath(flow, path -> true) && !hasOverbookedPath(flow);
+    }
+
+    public static boolean hasOverbookedPath(Flow flow) {
+        return hasLivePath(flow, path -> path.getValidity() == Validity.OVERBOOKED);
+    }
+
     /** Returns the live paths of {@code direction}, without those that match in either direction. */
     public static List<Path> omitPaths(Flow direction, Predicate<Path> isOmitted) {
         List<Path> paths = direction.livePaths;

@@ -97,7 +97,8 @@ final class Planner implements Negotiator.Listener<Update> {
                 update.restoration == null
                         ? update.avoidance.getAvoidedLinks()
                         : update.restoration.findOtherLinks(
-                                context.parent.topology().getLinkCount()));
+                                context.parent.topology().getLinkCount()),
+                FlowRules.canKeepReservations(flow));
         Negotiation negotiation = new Negotiation(
                 move == null ? update.spec : move.spec,
                 options,
