@@ -174,6 +174,13 @@ public final class DiskStore implements Closeable {
         syncFile(directory);
     }
 
+    /** Returns whether release 0.2.0 or 0.3.0 was the last to run in {@code directory}. */
+    public static boolean wasOpenedByEarlierRelease(Path directory) throws IOException {
+        String identity = readIdentity(directory);
+        String description = identity.lines().findFirst().orElse("");
+        return identity.equals(addChecksum(description)) && !description.startsWith("format=");
+    }
+
     /** Children refuse a generation below the last that they saw. No group has one in each microsecond, so the time exceeds all. */
     public static DiskState createRestoredState(DiskState backup, long wallTimeMs) {
         return DiskState.newBuilder()
@@ -266,7 +273,7 @@ public final class DiskStore implements Closeable {
     private void checkIdentity(String identity) throws IOException {
         String expected = "format=" + SegmentFile.FORMAT_VERSION + " " + identity;
         Path file = root.resolve(IDENTITY_FILE);
-        String actual = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+        String actual = readIdentity(root);
         String description = actual.lines().findFirst().orElse("");
         // Releases 0.2.0 and 0.3.0 wrote no version, and refuse the directory once it has one.
         if (!actual.equals(addChecksum(description)) || description.equals(identity)) {
@@ -274,6 +281,11 @@ public final class DiskStore implements Closeable {
         } else if (!description.equals(expected)) {
             throw new IOException("directory " + root + " holds \"" + description + "\", not \"" + expected + "\"");
         }
+    }
+
+    private static String readIdentity(Path directory) throws IOException {
+        Path file = directory.resolve(IDENTITY_FILE);
+        return Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
     }
 
     private static String addChecksum(String line) {

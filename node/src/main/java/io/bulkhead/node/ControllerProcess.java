@@ -11,6 +11,7 @@ import io.bulkhead.model.DomainInventory;
 import io.bulkhead.replication.Member;
 import io.bulkhead.replication.Replica;
 import io.bulkhead.replication.ReplicaConfig;
+import io.bulkhead.replication.ReplicaStorage;
 import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.MessageProtocol;
 import io.bulkhead.transport.PeerLimits;
@@ -57,6 +58,9 @@ public final class ControllerProcess extends ReplicaProcess {
                     ? new DomainTier(
                             config, directory.readDomainInventory(), credentials, transport, loop, domainFactory)
                     : new RegionTier(config, credentials, transport, loop, regionFactory);
+            if (ReplicaStorage.wasOpenedByEarlierRelease(directory.getDataDirectory())) {
+                StoredInventory.clearFileRevision(directory, tier.getInventoryRules());
+            }
             leadership = new Leadership(
                     tier, new StoredInventory(directory, tier.getInventoryRules()), loop, workers, this::fail);
             long storeBytes = STORE_BYTES_PER_INVENTORY_BYTE * Files.size(directory.getInventoryFile());

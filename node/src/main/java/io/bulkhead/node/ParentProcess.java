@@ -46,6 +46,9 @@ public final class ParentProcess extends ReplicaProcess {
         String version = CodeVersion.compute();
         LOG.info("The code has version {}. The replicas, by index from 0, are {}", version, names);
         Credentials credentials = loadCredentials(directory, config);
+        if (DiskStore.wasOpenedByEarlierRelease(directory.getDataDirectory())) {
+            StoredInventory.clearFileRevision(directory, InventoryRules.PARENT);
+        }
         DiskStore disk = DiskStore.open(
                 directory.getDataDirectory(), "group=" + config.group() + " replicas=" + String.join(",", names));
         // A thread of its own, so that no flood of inputs delays the votes.

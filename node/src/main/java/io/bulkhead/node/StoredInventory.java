@@ -49,6 +49,19 @@ final class StoredInventory {
         newest = ByteString.copyFrom(Files.readAllBytes(file));
     }
 
+    /**
+     * Must precede opening a store in which an earlier release has run. That release may have stored a newer inventory,
+     * without a revision, and left the file of an upgrade that was taken back.
+     */
+    static void clearFileRevision(ProcessDirectory directory, InventoryRules rules) throws IOException {
+        ByteString inventory = ByteString.copyFrom(Files.readAllBytes(directory.getInventoryFile()));
+        if (rules.getRevision(inventory) > 0) {
+            PrivateFiles.write(
+                    directory.getInventoryFile(),
+                    rules.setRevision(inventory, 0).toByteArray());
+        }
+    }
+
     static Write createWrite(ByteString inventory) {
         return new Write(TABLE, KEY, BytesValue.of(inventory));
     }

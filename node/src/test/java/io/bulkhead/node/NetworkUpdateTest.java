@@ -1,6 +1,7 @@
 package io.bulkhead.node;
 
 import static io.bulkhead.transport.Identity.PARENT_GROUP;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -23,6 +24,7 @@ import io.bulkhead.model.network.NetworkFile;
 import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.DrainList;
 import io.bulkhead.protocol.Element;
+import io.bulkhead.replication.ReplicaStorage;
 import io.bulkhead.replication.Write;
 import io.bulkhead.transport.Address;
 import io.bulkhead.transport.PortAllocator;
@@ -35,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.zip.CRC32C;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -136,6 +139,54 @@ final class NetworkUpdateTest {
             assertThat(update.getChanges()).isEmpty();
         }
         assertThat(readNorth(hosts).getLinksCount()).isOne();
+    }
+
+    /** An upgrade that was taken back has left its files, which the earlier release does not update. */
+    @Test
+    void storeOfAnEarlierReleaseOutranksTheFiles() throws IOException {
+        ParentInventory staleParent =
+                readParent(master).toBuilder().setRevision(5).build();
+        DomainInventory staleNorth =
+                readNorth(master).toBuilder().setRevision(5).build();
+        applyNetwork("");
+        await().atMost(Duration.ofMinutes(1)).untilAsserted(this::assertHostsHaveMasterInventories);
+        stopReplicas();
+        for (String name : ProcessNames.getReplicaNames(PARENT_GROUP)) {
+            hosts.getProcess(name).writeInventory(staleParent);
+            replaceFormat(name, "");
+        }
+        for (String name : ProcessNames.getReplicaNames("north")) {
+            hosts.getProcess(name).writeInventory(staleNorth);
+            replaceFormat(name, "format=1 ");
+        }
+
+        startReplicas();
+
+        try (NetworkUpdate update = planUpdate("")) {
+            assertThat(update.getChanges()).isEmpty();
+        }
+    }
+
+    @Test
+    void networkOutlastsADomainsBackupOfAnEarlierRelease() throws IOException {
+        Path data = getFirstReplica(hosts, "north").getDataDirectory();
+        Path backup = root.resolve("north.backup");
+        stopReplicas();
+        replaceFormat(ProcessNames.getReplicaName("north", 1), "format=1 ");
+        ReplicaStorage.backUp(data, backup);
+        deleteData();
+        DomainInventory applied = readNorth(master).toBuilder().setRevision(5).build();
+        for (String name : ProcessNames.getReplicaNames("north")) {
+            hosts.getProcess(name).writeInventory(applied);
+        }
+        ReplicaStorage.restore(backup, data);
+
+        startReplicas();
+
+        try (NetworkUpdate update = new NetworkUpdate(master)) {
+            assertThat(update.fetchDomainInventory("north")).isEqualTo(applied);
+        }
+        assertThat(readNorth(hosts)).isEqualTo(applied);
     }
 
     @Test
@@ -264,6 +315,14 @@ final class NetworkUpdateTest {
     private void stopReplicas() {
         processes.values().forEach(ReplicaProcess::close);
         processes.clear();
+    }
+
+    private void replaceFormat(String name, String prefix) throws IOException {
+        Path file = hosts.getProcess(name).getDataDirectory().resolve("identity");
+        String line = Files.readAllLines(file).get(0).replaceFirst("format=\\d+ ", prefix);
+        CRC32C checksum = new CRC32C();
+        checksum.update(line.getBytes(UTF_8));
+        Files.writeString(file, line + "\n" + Long.toHexString(checksum.getValue()) + "\n");
     }
 
     private void deleteData() throws IOException {

@@ -206,7 +206,7 @@ final class ReplicaDirectory implements Closeable {
         String members = " group=" + config.groupId() + " replicas=" + memberIds;
         String expected = "format=" + FORMAT_VERSION + members;
         Path file = root.resolve(IDENTITY_FILE);
-        String actual = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+        String actual = readIdentity(root);
         if (actual.equals(addChecksum(expected))) {
             return;
         }
@@ -218,6 +218,18 @@ final class ReplicaDirectory implements Closeable {
         sync(Files.writeString(getTemporaryFile(), addChecksum(expected)));
         Files.move(getTemporaryFile(), file, StandardCopyOption.ATOMIC_MOVE);
         sync(root);
+    }
+
+    static boolean hasOldestFormat(Path directory) throws IOException {
+        String identity = readIdentity(directory);
+        String description = identity.lines().findFirst().orElse("");
+        return identity.equals(addChecksum(description))
+                && description.startsWith("format=" + OLDEST_FORMAT_VERSION + " ");
+    }
+
+    private static String readIdentity(Path directory) throws IOException {
+        Path file = directory.resolve(IDENTITY_FILE);
+        return Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
     }
 
     static String addChecksum(String line) {

@@ -40,6 +40,12 @@ public final class ReplicaStorage {
         Files.write(directory.resolve(ReplicaDirectory.FORCE_RECOVERY_MARKER), new byte[0]);
     }
 
+    /** Returns whether release 0.2.0 or 0.3.0 was the last to run in {@code directory}, which is false after a restore. */
+    public static boolean wasOpenedByEarlierRelease(Path directory) throws IOException {
+        return ReplicaDirectory.hasOldestFormat(directory)
+                && !Files.exists(directory.resolve(ReplicaDirectory.RESTORED_MARKER));
+    }
+
     /** Copies the log and snapshot of a running or stopped replica to the new ZIP file {@code backupFile}. */
     public static void backUp(Path directory, Path backupFile) throws IOException {
         if (!Files.exists(directory.resolve(ReplicaDirectory.IDENTITY_FILE))) {
