@@ -72,6 +72,10 @@ final class AdmissionIT {
         List<FlowSpec> fromEast = createFlows("pdc", "pmu", 5_000);
         assertThat(importFlows(fromWest)).contains("nothing was imported", "limit of 18", "the parent's replicas");
         assertThat(importFlows(fromWest.subList(0, 17_000))).contains("nothing was imported", "that start in west");
+        List<FlowSpec> excluding = createFlows("pdc", "pmu", 18_500).stream()
+                .map(spec -> spec.toBuilder().addExcludeDomains("carrier").build())
+                .toList();
+        assertThat(importFlows(excluding)).contains("nothing was imported", "18500 exclude_domains entries");
         assertThat(client.listFlows(FlowQuery.ALL)).isEmpty();
 
         assertThat(putFlows(fromWest))

@@ -3,6 +3,7 @@ package io.bulkhead.gateway;
 import io.bulkhead.controller.DrainSet;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.access.AccessServices;
+import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
@@ -265,7 +266,12 @@ final class FakeParent implements Environment, LeaderLog {
                 builder.setSequence(++sequence).setChangedAtMs(getWallTimeMs()).build();
         flows.put(flow.getSpec().getId(), flow);
         feed.put(sequence, flow);
-        access.recordFlowChange(flow);
+        int sourceDomain = inventory.getEndpointsList().stream()
+                .filter(endpoint -> endpoint.getId().equals(flow.getSpec().getSource()))
+                .mapToInt(EndpointEntry::getDomain)
+                .findAny()
+                .orElse(0);
+        access.recordFlowChange(flow, sourceDomain);
     }
 
     private void sendFeed() {

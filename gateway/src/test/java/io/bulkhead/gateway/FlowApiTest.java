@@ -4,6 +4,7 @@ import static io.bulkhead.gateway.TestCluster.SPEC_JSON;
 import static io.bulkhead.gateway.TestCluster.TIMEOUT;
 import static io.bulkhead.gateway.TestCluster.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.client.BulkheadClient;
@@ -18,6 +19,7 @@ import io.bulkhead.model.FlowState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +58,32 @@ class FlowApiTest extends GatewayTestBase {
                 .containsExactly(FlowState.DELETED);
         assertThat(listValues("/v1/flows/f1/history", "entries", "state"))
                 .containsExactly("pending", "installed", "deleted");
+    }
+
+    @Test
+    void historyKeepsTheDomainOfALocalPathWhenTheSourceChanges() throws Exception {
+        cluster.send("PUT", "/v1/flows/f1", SPEC_JSON);
+        cluster.parent.updateFlows(List.of("f1"), flow -> flow.addPathsBuilder().setLatencyUs(100));
+
+        cluster.parent.updateFlows(List.of("f1"), flow -> flow.getSpecBuilder().setSource("pdc-1"));
+
+        assertThat(cluster.send("GET", "/v1/flows/f1/history", "").getJson().findValues("domains"))
+                .map(domains -> domains.get(0).asText())
+                .containsExactly("west", "east");
+    }
+
+    @Test
+    void streamThatEndsBeforeItsFirstEventHasAnId() throws Exception {
+        cluster.putFlows(1);
+        String secret = cluster.createToken("alice", "viewer");
+        FutureTask<Response> stream = new FutureTask<>(() -> cluster.sendRequest(0, secret, "GET", "/v1/events", ""));
+        new Thread(stream).start();
+        await().atMost(TIMEOUT)
+                .until(() -> cluster.send("GET", "/metrics", "").raw().body().contains("event_streams 1"));
+
+        cluster.send("DELETE", "/v1/tokens/alice", "");
+
+        assertThat(stream.get().raw().body()).contains("\nid: 1\n\n").doesNotContain("data:");
     }
 
     @Test

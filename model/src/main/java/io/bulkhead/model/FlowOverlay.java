@@ -56,6 +56,12 @@ public final class FlowOverlay {
         return stored != null && Match.listMatches(stored).equals(Match.listMatches(spec));
     }
 
+    /** Returns how many more entries of {@code exclude_domains} are stored after a put of {@code spec}. */
+    public static int countAddedExclusions(@Nullable FlowSpec stored, FlowSpec spec) {
+        int replacedCount = stored != null && hasSameMatches(stored, spec) ? stored.getExcludeDomainsCount() : 0;
+        return Math.max(0, spec.getExcludeDomainsCount() - replacedCount);
+    }
+
     public boolean hasChange(String id) {
         return changesById.containsKey(id);
     }

@@ -29,6 +29,17 @@ class FlowHistoryTest {
         assertThat(readHistory(flow).getEntriesList()).isNotEmpty().isEqualTo(expected.getEntriesList());
     }
 
+    @Test
+    void localPathKeepsItsDomainWhenTheSourceChanges() {
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("b", "b"), 1_000);
+        fixture.putFlow(fixture.createFlow("e", "e").setId(flow.getId()), 1_000);
+
+        assertThat(readHistory(flow).getEntriesList())
+                .filteredOn(entry -> entry.getPathsCount() > 0)
+                .map(FlowHistory.Entry::getSourceDomain)
+                .containsExactly(1, 2);
+    }
+
     private FlowHistory readHistory(FlowSpec flow) {
         List<FlowHistory> histories = new ArrayList<>();
         fixture.cluster

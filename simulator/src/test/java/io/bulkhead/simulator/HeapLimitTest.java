@@ -31,6 +31,18 @@ class HeapLimitTest {
                 .isEqualTo(Outcome.Code.FLOW_LIMIT);
     }
 
+    @Test
+    void exclusionsOfEarlierChangesInABatchCountAgainstTheLimit() {
+        ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1));
+        Submit.Builder submit = Submit.newBuilder().setDryRun(true).setMaxFlowCount(FlowLimits.EXCLUSIONS_PER_FLOW + 1);
+        for (int port = 1; port <= submit.getMaxFlowCount(); port++) {
+            submit.addChanges(FlowChange.newBuilder()
+                    .setPut(createFlow(port, "a", "e").toBuilder().addExcludeDomains("b")));
+        }
+
+        assertThat(submitChanges(fixture, submit)).isEqualTo(Outcome.Code.FLOW_LIMIT);
+    }
+
     /** Returns the outcome of the last flow in a dry run that exceeds the domain's limit by one. */
     private static Outcome.Code checkFlowBeyondLimit(Map<String, String> regionIds) {
         ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1), regionIds);
@@ -43,6 +55,11 @@ class HeapLimitTest {
         for (int port = 1; port <= FlowLimits.DOMAIN.computeMaxFlowCount(HEAP_BYTES) + 1; port++) {
             submit.addChanges(FlowChange.newBuilder().setPut(createFlow(port, "a", "e")));
         }
+        return submitChanges(fixture, submit);
+    }
+
+    /** Returns the outcome of the last change. */
+    private static Outcome.Code submitChanges(ContainmentFixture fixture, Submit.Builder submit) {
         List<Outcome> outcomes = new ArrayList<>();
         fixture.simulation
                 .getOperator()

@@ -101,7 +101,8 @@ final class FlowImportCommand extends ApiCommand {
                 sheet.getRows().stream()
                         .filter(this::addsFlow)
                         .map(this::mergeSpec)
-                        .toList());
+                        .toList(),
+                sheet.getRows().stream().mapToLong(this::countAddedExclusions).sum());
         List<Row> validRows = validateRows(client, sheet.getRows());
         List<Row> importedRows =
                 !dryRun && (errors.isEmpty() || skipInvalid) ? importRows(client, validRows) : List.of();
@@ -148,6 +149,11 @@ final class FlowImportCommand extends ApiCommand {
     private boolean addsFlow(Row row) {
         StoredFlow stored = storedFlows.get(row.spec().getId());
         return stored == null || !FlowOverlay.hasSameMatches(stored.spec(), mergeSpec(row));
+    }
+
+    private int countAddedExclusions(Row row) {
+        StoredFlow stored = storedFlows.get(row.spec().getId());
+        return FlowOverlay.countAddedExclusions(stored == null ? null : stored.spec(), mergeSpec(row));
     }
 
     /** Returns the valid rows, and adds an error for each of the others. */

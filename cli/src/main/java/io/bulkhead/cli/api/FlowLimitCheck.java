@@ -3,9 +3,12 @@ package io.bulkhead.cli.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.math.LongMath;
 import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
 import java.io.IOException;
+import java.math.RoundingMode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +17,14 @@ import java.util.Map;
 final class FlowLimitCheck {
     private FlowLimitCheck() {}
 
-    static void checkLimits(BulkheadClient client, List<FlowSpec> newFlows) throws IOException {
+    static void checkLimits(BulkheadClient client, List<FlowSpec> newFlows, long newExclusionCount) throws IOException {
         JsonNode limits = client.getJson("/v1/limits", Map.of());
-        checkLimit(limits, newFlows.size(), "", "the parent's replicas and the gateways");
+        int exclusionFlowCount = Math.toIntExact(
+                LongMath.divide(newExclusionCount, FlowLimits.EXCLUSIONS_PER_FLOW, RoundingMode.CEILING));
+        String exclusions = exclusionFlowCount == 0
+                ? ""
+                : ", of which " + exclusionFlowCount + " stand for " + newExclusionCount + " exclude_domains entries,";
+        checkLimit(limits, newFlows.size() + exclusionFlowCount, exclusions, "the parent's replicas and the gateways");
         Map<String, String> domainsByEndpoint = new HashMap<>();
         for (JsonNode endpoint : client.getJson("/v1/endpoints", Map.of()).path("endpoints")) {
             domainsByEndpoint.put(

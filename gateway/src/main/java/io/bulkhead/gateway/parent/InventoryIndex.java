@@ -91,13 +91,10 @@ public final class InventoryIndex {
         return ids;
     }
 
-    /** Returns the domains of the path that starts at {@code source} and follows {@code directedLinks}. */
-    public List<String> listDomainIds(String source, List<Integer> directedLinks) {
+    /** Returns the domains of the path that starts in {@code sourceDomainId} and follows {@code directedLinks}. */
+    public List<String> listDomainIds(String sourceDomainId, List<Integer> directedLinks) {
         List<String> ids = new ArrayList<>(directedLinks.size() + 1);
-        ids.add(
-                directedLinks.isEmpty()
-                        ? getEndpointDomainId(source)
-                        : getId(enteredDomainIds, directedLinks.get(0) ^ 1));
+        ids.add(directedLinks.isEmpty() ? sourceDomainId : getId(enteredDomainIds, directedLinks.get(0) ^ 1));
         directedLinks.forEach(link -> ids.add(getId(enteredDomainIds, link)));
         return ids;
     }

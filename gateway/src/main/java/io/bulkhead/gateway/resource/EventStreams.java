@@ -90,7 +90,7 @@ public final class EventStreams implements FlowMirror.Listener {
                                 429, "the gateway has " + MAX_SUBSCRIBER_COUNT + " event streams open");
                     }
                     if (!request.getResponse().closed()) {
-                        new Subscriber(request).start(requestedSequence < 0 ? mirror.getSequence() : requestedSequence);
+                        new Subscriber(request).start(requestedSequence);
                     }
                     return null;
                 });
@@ -143,11 +143,16 @@ public final class EventStreams implements FlowMirror.Listener {
             this.response = request.getResponse();
         }
 
+        /** A negative {@code afterSequence} starts now. */
         void start(long afterSequence) {
             subscribers.add(this);
             request.addEndHandler(() -> subscribers.remove(this));
             response.setChunked(true).putHeader("Content-Type", "text/event-stream");
-            if (mirror.canResume(afterSequence)) {
+            if (afterSequence < 0) {
+                sequence = mirror.getSequence();
+                // An ID without data is no event, but lets the client resume if the stream ends before its first one.
+                response.write(": subscribed\nid: " + sequence + "\n\n");
+            } else if (mirror.canResume(afterSequence)) {
                 sequence = afterSequence;
                 response.write(": subscribed\n\n");
             } else {

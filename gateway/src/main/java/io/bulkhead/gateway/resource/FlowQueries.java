@@ -129,10 +129,14 @@ public final class FlowQueries {
     }
 
     private HistoryEntry describeEntry(String source, FlowHistory.Entry entry) {
+        InventoryIndex inventory = parent.getInventory();
+        String sourceDomainId = entry.hasSourceDomain()
+                ? inventory.getDomainId(entry.getSourceDomain())
+                : inventory.getEndpointDomainId(source);
         List<FlowView.Path> paths = new ArrayList<>();
         for (FlowHistory.Path path : entry.getPathsList()) {
             paths.add(FlowView.Path.create(
-                    parent.getInventory(), source, paths.size(), path.getLinksList(), path.getLatencyUs()));
+                    inventory, sourceDomainId, paths.size(), path.getLinksList(), path.getLatencyUs()));
         }
         boolean isRefused = entry.getState() == FlowState.REFUSED;
         return new HistoryEntry(

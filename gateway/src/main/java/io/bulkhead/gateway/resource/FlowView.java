@@ -29,9 +29,13 @@ record FlowView(
 
     record Path(String role, List<String> domains, List<String> boundaryLinks, int latencyUs) {
         /** {@code index} is the path's position among its flow's, of which the first is active. */
-        static Path create(InventoryIndex inventory, String source, int index, List<Integer> links, int latencyUs) {
+        static Path create(
+                InventoryIndex inventory, String sourceDomainId, int index, List<Integer> links, int latencyUs) {
             return new Path(
-                    getRole(index), inventory.listDomainIds(source, links), inventory.listLinkIds(links), latencyUs);
+                    getRole(index),
+                    inventory.listDomainIds(sourceDomainId, links),
+                    inventory.listLinkIds(links),
+                    latencyUs);
         }
 
         static String getRole(int index) {
@@ -44,7 +48,11 @@ record FlowView(
         List<Path> paths = new ArrayList<>(flow.getPathsCount());
         for (PathRecord path : flow.getPathsList()) {
             paths.add(Path.create(
-                    inventory, spec.getSource(), paths.size(), path.getRoute().getLinksList(), path.getLatencyUs()));
+                    inventory,
+                    inventory.getEndpointDomainId(spec.getSource()),
+                    paths.size(),
+                    path.getRoute().getLinksList(),
+                    path.getLatencyUs()));
         }
         RefusalReason reason = findReason(flow);
         FlowHealth health = FlowHealths.computeHealth(flow);

@@ -68,7 +68,7 @@ public final class WhatIfResource {
         for (PathRecord path : placement.getPathsList()) {
             paths.add(FlowView.Path.create(
                     parent.getInventory(),
-                    spec.getSource(),
+                    parent.getInventory().getEndpointDomainId(spec.getSource()),
                     paths.size(),
                     path.getRoute().getLinksList(),
                     path.getLatencyUs()));

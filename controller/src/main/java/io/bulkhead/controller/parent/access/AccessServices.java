@@ -169,8 +169,8 @@ public final class AccessServices {
     }
 
     /** Adds a record that the change feed publishes to its flow's history. */
-    public void recordFlowChange(FlowRecord flow) {
-        histories.addChange(flow);
+    public void recordFlowChange(FlowRecord flow, int sourceDomain) {
+        histories.addChange(flow, sourceDomain);
     }
 
     /** Removes the history of a deleted flow that the parent no longer remembers. */

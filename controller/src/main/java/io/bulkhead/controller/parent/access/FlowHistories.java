@@ -7,6 +7,7 @@ import io.bulkhead.protocol.FlowHistory;
 import io.bulkhead.protocol.FlowHistoryChanges;
 import io.bulkhead.protocol.FlowHistoryChanges.Change;
 import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -47,8 +48,9 @@ final class FlowHistories {
                         queueChanges(key, AccessTable.HISTORY_CHANGES.parseValue(FlowHistoryChanges.parser(), bytes)));
     }
 
-    void addChange(FlowRecord flow) {
-        newChanges.add(createChange(flow).setEntry(createEntry(flow)).build());
+    void addChange(FlowRecord flow, int sourceDomain) {
+        newChanges.add(
+                createChange(flow).setEntry(createEntry(flow, sourceDomain)).build());
     }
 
     void removeHistory(FlowRecord flow) {
@@ -129,7 +131,7 @@ final class FlowHistories {
                 .build();
     }
 
-    private static FlowHistory.Entry.Builder createEntry(FlowRecord flow) {
+    private static FlowHistory.Entry.Builder createEntry(FlowRecord flow, int sourceDomain) {
         FlowHistory.Entry.Builder entry = FlowHistory.Entry.newBuilder()
                 .setChangedAtMs(flow.getChangedAtMs())
                 .setRevision(flow.getRevision())
@@ -138,10 +140,14 @@ final class FlowHistories {
         if (flow.hasRefusal()) {
             entry.setRefusal(flow.getRefusal());
         }
-        flow.getPathsList()
-                .forEach(path -> entry.addPaths(FlowHistory.Path.newBuilder()
-                        .setLatencyUs(path.getLatencyUs())
-                        .addAllLinks(path.getRoute().getLinksList())));
+        for (PathRecord path : flow.getPathsList()) {
+            entry.addPaths(FlowHistory.Path.newBuilder()
+                    .setLatencyUs(path.getLatencyUs())
+                    .addAllLinks(path.getRoute().getLinksList()));
+            if (path.getRoute().getLinksCount() == 0) {
+                entry.setSourceDomain(sourceDomain);
+            }
+        }
         return entry;
     }
 

@@ -20,6 +20,9 @@ final class FlowQuota {
     private final Int2IntMap flowCountsByChild = new Int2IntOpenHashMap();
     private int flowCount;
 
+    /** Those that the request has added. {@link #maxFlowCount} is already reduced by the stored ones. */
+    private int exclusionCount;
+
     /** @param flowCount the stored flows, including those whose deletion is not confirmed yet */
     FlowQuota(Submit submit, int flowCount) {
         maxFlowCount = submit.hasMaxFlowCount() ? submit.getMaxFlowCount() : Integer.MAX_VALUE;
@@ -51,8 +54,12 @@ final class FlowQuota {
         return null;
     }
 
+    void addExclusions(int count) {
+        exclusionCount += count;
+    }
+
     boolean isFull() {
-        return flowCount >= maxFlowCount;
+        return flowCount + exclusionCount / FlowLimits.EXCLUSIONS_PER_FLOW >= maxFlowCount;
     }
 
     Outcome createTotalRejection() {

@@ -119,6 +119,7 @@ public final class RequestHandler {
         if (rejection != null) {
             return rejection;
         }
+        quota.addExclusions(FlowOverlay.countAddedExclusions(stored, spec));
         if (isDryRun) {
             overlay.putFlow(spec);
             return buildAcceptance(0);

@@ -8,7 +8,7 @@ import io.bulkhead.protocol.FlowRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Changes what clients see of flows, and writes the changed flows to the log. Only the update engine has one. */
@@ -99,8 +99,11 @@ public final class FlowLog {
         }
     }
 
-    /** Writes the dirty flows, and returns the records that clients may see once they are durable. */
-    public List<FlowRecord> writeChanges(LogBatch batch, Consumer<FlowRecord> onHistoryEntry, long nowMs) {
+    /**
+     * Writes the dirty flows, and returns the records that clients may see once they are durable. {@code onHistoryEntry}
+     * also receives the source's domain.
+     */
+    public List<FlowRecord> writeChanges(LogBatch batch, ObjIntConsumer<FlowRecord> onHistoryEntry, long nowMs) {
         List<FlowRecord> published = new ArrayList<>();
         for (Flow flow : dirtyFlows) {
             flow.isDirty = false;
@@ -120,7 +123,7 @@ public final class FlowLog {
                 published.add(record);
                 if (flow.needsHistoryEntry) {
                     flow.needsHistoryEntry = false;
-                    onHistoryEntry.accept(record);
+                    onHistoryEntry.accept(record, flow.source.getDomain());
                 }
             }
         }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjDoubleConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,7 +198,7 @@ public final class UpdateEngine {
 
     /** Adds this step's changes to the log batch, and returns the records that clients may see after its commit. */
     public List<FlowRecord> writeChanges(
-            Consumer<FlowRecord> onHistoryEntry, Consumer<FlowRecord> onPurged, long nowNs) {
+            ObjIntConsumer<FlowRecord> onHistoryEntry, Consumer<FlowRecord> onPurged, long nowNs) {
         long nowMs = context.parent.environment().getWallTimeMs();
         context.log.releaseRepairs(isRepairing(nowNs), nowNs);
         context.requests.purgeTombstones(nowMs, onPurged);

@@ -203,12 +203,12 @@ class AccessTablesTest {
         flow.getSpecBuilder().setId("f1");
         FlowHistories first = new FlowHistories(store, this::applyWrite);
         for (int revision = 1; revision <= 3; revision++) {
-            first.addChange(flow.setRevision(revision).build());
+            first.addChange(flow.setRevision(revision).build(), 0);
             first.writeQueuedChanges(revision > 1);
         }
 
         FlowHistories second = new FlowHistories(store, this::applyWrite);
-        second.addChange(flow.setRevision(4).build());
+        second.addChange(flow.setRevision(4).build(), 0);
         second.writeQueuedChanges(true);
         new FlowHistories(store, this::applyWrite).writeQueuedChanges(false);
 
@@ -223,7 +223,7 @@ class AccessTablesTest {
                 FlowRecord.newBuilder().setSpec(FlowSpec.newBuilder().setId("f1"));
         FlowHistories first = new FlowHistories(store, this::applyWrite);
         for (int revision = 1; revision <= 20; revision++) {
-            first.addChange(flow.setRevision(revision).build());
+            first.addChange(flow.setRevision(revision).build(), 0);
         }
         first.writeQueuedChanges(true);
         FlowHistory queued = first.getHistory("f1");
