@@ -1,7 +1,9 @@
 package io.bulkhead.lab.proxy;
 
+import com.google.common.collect.Sets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -43,6 +45,19 @@ public final class ControlProxy implements AutoCloseable {
     private final Set<String> isolatedKeys = new HashSet<>();
     private final Set<Relay> suspendedRelays = new HashSet<>();
 
+    /** The buffers whose writes are delayed or suspended. */
+    private final Set<ByteBuf> heldBuffers = Sets.newIdentityHashSet();
+
+    private final ByteBufAllocator allocator;
+
+    public ControlProxy() {
+        this(ByteBufAllocator.DEFAULT);
+    }
+
+    ControlProxy(ByteBufAllocator allocator) {
+        this.allocator = allocator;
+    }
+
     /** Relays {@code listenAddress} to {@code target} while none of {@code isolationKeys} is isolated. */
     public void addRoute(
             InetSocketAddress listenAddress, InetSocketAddress target, Set<String> isolationKeys, int oneWayDelayUs)
@@ -81,6 +96,8 @@ public final class ControlProxy implements AutoCloseable {
     @Override
     public void close() {
         eventLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+        heldBuffers.forEach(ByteBuf::release);
+        heldBuffers.clear();
     }
 
     /** One proxied connection. Whatever a side could observe is a step, and isolation holds the steps back. */
@@ -98,6 +115,8 @@ public final class ControlProxy implements AutoCloseable {
 
         void start(Channel client, InetSocketAddress target) {
             Channel server = new EpollSocketChannel();
+            server.config().setAllocator(allocator);
+            client.config().setAllocator(allocator);
             server.pipeline().addLast(new Forwarder(client));
             client.pipeline().addLast(new Forwarder(server));
             eventLoop.register(server);
@@ -146,10 +165,14 @@ public final class ControlProxy implements AutoCloseable {
 
             @Override
             public void channelRead(ChannelHandlerContext context, Object message) {
-                int byteCount = ((ByteBuf) message).readableBytes();
+                ByteBuf buffer = (ByteBuf) message;
+                int byteCount = buffer.readableBytes();
+                heldBuffers.add(buffer);
                 addUnwrittenBytes(context.channel(), byteCount);
-                schedule(() -> peer.writeAndFlush(message)
-                        .addListener(result -> addUnwrittenBytes(context.channel(), -byteCount)));
+                schedule(() -> {
+                    heldBuffers.remove(buffer);
+                    peer.writeAndFlush(buffer).addListener(result -> addUnwrittenBytes(context.channel(), -byteCount));
+                });
             }
 
             @Override

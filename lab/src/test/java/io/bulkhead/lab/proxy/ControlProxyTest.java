@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.bulkhead.transport.PortAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -26,7 +27,8 @@ class ControlProxyTest {
     private static final List<String> REPLICA = List.of("replica");
 
     private final PortAllocator ports = new PortAllocator();
-    private final ControlProxy proxy = new ControlProxy();
+    private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
+    private final ControlProxy proxy = new ControlProxy(allocator);
     private final InetSocketAddress proxyAddress =
             new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.allocatePort());
     private ServerSocket server;
@@ -83,6 +85,21 @@ class ControlProxyTest {
         try (Socket client = connectClient()) {
             assertThat(client.getInputStream().read()).isEqualTo(-1);
         }
+    }
+
+    @Test
+    void closeReleasesTheBytesThatItHolds() throws IOException, InterruptedException {
+        proxy.isolate(REPLICA);
+        try (Socket client = connectClient()) {
+            client.getOutputStream().write(1);
+            while (allocator.metric().usedDirectMemory() == 0) {
+                Thread.sleep(1);
+            }
+
+            proxy.close();
+        }
+
+        assertThat(allocator.metric().usedDirectMemory()).isZero();
     }
 
     @Test
