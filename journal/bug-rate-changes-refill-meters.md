@@ -18,3 +18,18 @@ series: whichever is refilled last passes its burst through the other, full one.
 repays them: in the tester's case, a 1 Mbit/s link with 70% reserved for the flood, the local flow lost nothing, but waited up to 5 s (1.8 s without changes). A new leader forgets the excess.
 
 **Test.** `MeterChangeTest`.
+
+## The throttle hit honest routes
+
+**Found by** a model-made tester, on Open vSwitch, after the fix above.
+
+**Symptom.** Ten flows of a route were deleted and created again every 2 s while their host kept sending. The next domain halved the hop's meter, and a conforming flow
+on the route lost 75 of 122 packets.
+
+**Cause.** Each new flow starts with a full bucket, which counted as excess at the hop.
+
+**Fix.** An increase of a hop's burst is a credit against the excess. It is limited to one burst, so a neighbour cannot save it up.
+
+**Cost.** A flooding neighbour gains what the new flows could have sent.
+
+**Test.** `MeterChangeTest.burstsOfNewFlowsThrottleNoHop`.

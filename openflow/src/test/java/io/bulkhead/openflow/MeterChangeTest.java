@@ -89,6 +89,26 @@ class MeterChangeTest {
         }
     }
 
+    /** Ten flows send at their rate. An eleventh joins, sends its burst and leaves, five times a second. */
+    @Test
+    void burstsOfNewFlowsThrottleNoHop() {
+        MeterLimit flowLimit = QueueModel.getFlowLimit(64);
+        long allowedKbit = 0;
+        long sentKbit = 0;
+        for (int step = 0; step < DURATION_S * 1000 / STEP_MS; step++) {
+            int flowCount = 10 + step % 2;
+            MeterLimit flowLimits = new MeterLimit(flowCount * flowLimit.rateKbps(), flowCount * flowLimit.burstKbit());
+            putHop(QueueModel.getHopLimit(flowCount * 64L, flowLimits, EXPEDITED));
+            allowedKbit += flowLimits.rateKbps() * STEP_MS / 1000 + step % 2 * flowLimit.burstKbit();
+            for (; sentKbit + FRAME_KBIT <= allowedKbit; sentKbit += FRAME_KBIT) {
+                assertThat(sendFrame(true))
+                        .as("the frame of step %d passes", step)
+                        .isTrue();
+            }
+            advanceTime(STEP_MS);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void loweredHopPassesQueuedPacketsForDrainTime(boolean changesLeader) {

@@ -53,6 +53,9 @@ final class RateMeter {
     /** The highest excess of a conforming sender, under the limits since {@link #excessKbit} was 0. */
     private long maxExcessKbit;
 
+    /** What may still pass beyond the rate because each flow that joins a hop starts with a full bucket. At most one burst. */
+    private double creditKbit;
+
     private boolean isThrottled;
 
     /** The switch has {@link #applied} in its throttled form. */
@@ -90,6 +93,10 @@ final class RateMeter {
             changedAtMs = nowMs;
             replacedRateKbps = Math.max(replacedRateKbps, previous.rateKbps());
             retainBurst(previous.burstKbit(), nowMs);
+            if (isHop && limit.burstKbit() > previous.burstKbit()) {
+                creditKbit =
+                        Math.min(creditKbit + limit.burstKbit() - previous.burstKbit(), (double) limit.burstKbit());
+            }
         }
     }
 
@@ -153,7 +160,10 @@ final class RateMeter {
         if (lastAgeNs != NO_READING && ageNs >= lastAgeNs && byteCount >= 0) {
             // A modification may restart the counters.
             long passedBytes = byteCount >= lastByteCount ? byteCount - lastByteCount : byteCount;
-            excessKbit = Math.max(0, excessKbit + passedBytes * 8 / 1e3 - allowedKbps * ((ageNs - lastAgeNs) / 1e9));
+            double addedKbit = passedBytes * 8 / 1e3 - allowedKbps * ((ageNs - lastAgeNs) / 1e9);
+            double creditedKbit = Math.max(0, Math.min(addedKbit, creditKbit));
+            creditKbit -= creditedKbit;
+            excessKbit = Math.max(0, excessKbit + addedKbit - creditedKbit);
             isThrottled |= excessKbit > maxExcessKbit;
         }
         lastByteCount = byteCount;
