@@ -25,6 +25,7 @@ import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,36 @@ class DisconnectedSwitchTest {
     @ValueSource(booleans = {false, true})
     void switchThatSeemedDeadOverloadsNoLink(boolean hasFailover) {
         reuseCapacityOfCutOffSwitch(DomainWrapper.NONE, hasFailover);
+    }
+
+    /** Nothing reports the link between the two switches, so neither counts as dead. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void localFlowFromOneOfTwoAdjacentFailedSwitchesIsRefused(boolean hasRegions) {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> ring = builder.addDomain("a", 4);
+        for (int index = 0; index < ring.size(); index++) {
+            builder.addLink(ring.get(index), ring.get((index + 1) % ring.size()), 100, WIDE_KBPS, List.of());
+        }
+        builder.addLink(ring.get(3), builder.addDomain("e", 2).get(0), 100, WIDE_KBPS, List.of());
+        ContainmentFixture fixture =
+                new ContainmentFixture(builder.build(), hasRegions ? Map.of("a", "west", "e", "east") : Map.of());
+        Fabric fabric = fixture.simulation.fabric();
+        FlowSpec flow = createFlow(1, 1_000).toBuilder()
+                .setSource(getEndpointId("a", 1))
+                .setDestination(getEndpointId("a", 0))
+                .build();
+        fixture.installFlow(flow);
+
+        ring.subList(1, 3).forEach(failed -> fabric.setSwitchDown(fabric.getSwitch(failed.id()), true, MILLISECOND_NS));
+        fixture.runForMs(5_000);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
+
+        ring.subList(1, 3)
+                .forEach(failed -> fabric.setSwitchDown(fabric.getSwitch(failed.id()), false, MILLISECOND_NS));
+        fixture.runForMs(5_000);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(fixture.deliversPacket(flow)).isTrue();
     }
 
     @Test

@@ -207,7 +207,7 @@ final class PathFailures {
                 flows.markRecordDirty(flow);
             } else {
                 flows.markChanged(flow);
-                if (!isRolledBack && !flow.request.getDelegated()) {
+                if (!isRolledBack && (!flow.request.getDelegated() || isIngressUnknown(flow))) {
                     reports.addBrokenPath(flow.key, broken.version);
                 }
             }
@@ -217,6 +217,12 @@ final class PathFailures {
             pipeline.addEarlyChange(() -> removeEntries(programmedPaths));
             pipeline.onEarlyChangesConfirmed(() -> programmedPaths.forEach(resources::finishRetirement));
         }
+    }
+
+    /** The flow's status then waits for its switch, so it cannot tell the parent of a failure. */
+    private boolean isIngressUnknown(IngressFlow flow) {
+        int switchNumber = flow.getIngressSwitch();
+        return !interior.network.isSwitchReady(switchNumber) && !interior.network.isSwitchDead(switchNumber);
     }
 
     private void removeEntries(List<FlowPath> paths) {
