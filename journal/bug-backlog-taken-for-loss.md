@@ -27,3 +27,22 @@ domains answers no pings. `CounterRequest` has two more fields. While data arriv
 bounds a stalling domain, and a liar can always claim a backlog. Only the rejected probe in queue 0 would remove this.
 
 **Test.** `QueueBacklogTest`.
+
+## Three more ways
+
+**Found by** a model-made tester, on Open vSwitch, after the first fix. Each shut a working path, which lost from 45% to 92% of its packets.
+
+| Trigger | Cause | Fix |
+| --- | --- | --- |
+| The backlog is at a switch without a control connection. | The domain answered pings without that switch. | It answers none while a switch is disconnected and not dead. |
+| It is in a region's domain whose controllers are down. | The region answered pings without that domain. It also counted the route at its next domain, so the top group placed the loss before the region. | The top group treats a region that reports an unreachable domain like a domain without a session. A region with a domain that is not healthy counts as part of a span that ends at it. |
+| Priority 7 reserves 96% of a link, so priority 0 waits 4.5 s. | The long timeout holds only for two thirds, and nothing admits by that. | A child reports a link that has used 85% since the last ping. A timeout then moves flows, but shuts no route. |
+
+**Failed attempts.** A region that answers no ping while a domain is down took over 3 s to move flows off a cut inside that domain. Pinging every region at the end of a span
+delayed the suspicion of a lying region from 5.1 to 7.2 s in `RegionTest`.
+
+**Cost.** Total loss that includes probes is found after 2.5 to 3 s in a domain with a disconnected switch. Beside a saturated link, or a liar that claims one, a flow that
+loses all its packets and has no other path stays `degraded` and is not refused. `RouteCounters` has another field.
+
+**Still open.** A flow shows `degraded` after a backlog beyond its class's delay, or of over 450 ms in a domain without controllers. Only a child that can read the
+saturated link reports it.

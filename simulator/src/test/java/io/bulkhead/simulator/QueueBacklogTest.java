@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Conditions;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A flow of priority 0 from a to e waits in a queue, while one of priority 7 keeps the link busy. */
@@ -69,20 +71,63 @@ class QueueBacklogTest {
         assertThat(fixture.getParentMetric("bulkhead_domains_suspect")).isZero();
     }
 
+    @Test
+    void backlogAtADisconnectedSwitchIsNoLoss() {
+        ChainFixture fixture = new ChainFixture(CHAIN);
+        fixture.startFlow("a", "e");
+        FlowSpec expedited = putExpeditedFlow(fixture, "b", "c");
+        fixture.getWire("b-c").from().getHost().setIsolated(true);
+        fixture.runForMs(10_000);
+
+        runBacklog(fixture, expedited, () -> {});
+
+        assertThat(fixture.getParentMetric("bulkhead_lossy_routes_total")).isZero();
+    }
+
+    @Test
+    void backlogInADomainThatItsRegionHasLostShutsNoRoute() {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, REGIONS, CHAIN);
+        FlowSpec flow = fixture.startFlow("a", "e");
+        FlowSpec expedited = putExpeditedFlow(fixture, "b", "c");
+        fixture.cluster.getGroup("b").injectFault(Group.Fault.KILL, 60_000 * ChainFixture.MS, true);
+        fixture.runForMs(10_000);
+
+        runBacklog(fixture, expedited, () -> {});
+
+        assertThat(fixture.isForwarding(flow)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void saturatedLinkShutsNoRouteUntilItIsIdle(boolean hasRegions) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, hasRegions ? REGIONS : Map.of(), CHAIN);
+        FlowSpec flow = fixture.startFlow("a", "e");
+        FlowSpec expedited =
+                fixture.putFlow(fixture.createFlow("b", "c").setPriority(7).setBandwidthKbps(900), 500);
+        startExpeditedTraffic(fixture, expedited, 20_000);
+        startExpeditedTraffic(fixture, expedited, 20_000);
+
+        Wire congested = fixture.getWire("b-c");
+        fixture.fabric.setFrameFilter((wire, frame) -> !(wire.equals(congested) && isBulk(frame)));
+
+        assertThat(fixture.measureMsUntil(() -> !fixture.isForwarding(flow))).isBetween(20_000L, 25_000L);
+    }
+
     /** A new route has 750 ms for its first probe, which bounds the time for which a liar can hold up a flow. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void backlogFailsNoNewRoute() {
         ChainFixture fixture = new ChainFixture(CHAIN);
-        runBacklog(fixture, "b", "c", () -> fixture.putFlow(fixture.createFlow("a", "e"), 0));
+        runBacklog(
+                fixture, putExpeditedFlow(fixture, "b", "c"), () -> fixture.putFlow(fixture.createFlow("a", "e"), 0));
 
         assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isZero();
     }
 
-    /** Holds the frames of priority 0 on the link from {@code sender} to {@code receiver} for 2.5 s, from before {@code action}. */
-    private static void runBacklog(ChainFixture fixture, String sender, String receiver, Runnable action) {
-        Wire congested = fixture.getWire(sender + "-" + receiver);
-        startExpeditedTraffic(fixture, putExpeditedFlow(fixture, sender, receiver), 2_500);
+    /** Holds the frames of priority 0 on the link from b to c for 2.5 s, from before {@code action}. */
+    private static void runBacklog(ChainFixture fixture, FlowSpec expedited, Runnable action) {
+        Wire congested = fixture.getWire("b-c");
+        startExpeditedTraffic(fixture, expedited, 2_500);
         List<byte[]> queuedFrames = new ArrayList<>();
         fixture.fabric.setFrameFilter(
                 (wire, frame) -> !(wire.equals(congested) && isBulk(frame) && queuedFrames.add(frame.toByteArray())));
@@ -101,7 +146,7 @@ class QueueBacklogTest {
         AtomicInteger outageSampleCount = new AtomicInteger();
         fixture.runForMs(20_000);
 
-        runBacklog(fixture, "b", "c", () -> {
+        runBacklog(fixture, putExpeditedFlow(fixture, "b", "c"), () -> {
             fixture.cutLink("a-x");
             fixture.repeatTask(20, () -> outageSampleCount.addAndGet(fixture.isForwarding(flow) ? 0 : 1));
         });

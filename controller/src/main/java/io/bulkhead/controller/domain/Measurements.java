@@ -83,15 +83,21 @@ final class Measurements {
         BitSet busySwitches = new BitSet();
         for (int index = 0; index < context.interior.graph.getSwitchCount(); index++) {
             int switchNumber = index;
-            context.dataPlane.readPortCounters(
-                    switchNumber,
-                    readings -> busySwitches.set(switchNumber, utilization.addReadings(switchNumber, readings)));
-            awaitedSwitches.set(switchNumber, context.dataPlane.pingSwitch(switchNumber, () -> {
+            context.dataPlane.readPortCounters(switchNumber, readings -> {
+                PortUtilization.Level level = utilization.addReadings(switchNumber, readings);
+                busySwitches.set(switchNumber, level != PortUtilization.Level.LOW);
+                if (level == PortUtilization.Level.SATURATED) {
+                    context.reports.addSaturatedLink(round);
+                }
+            });
+            boolean isPinged = context.dataPlane.pingSwitch(switchNumber, () -> {
                 awaitedSwitches.clear(switchNumber);
                 if (awaitedSwitches.isEmpty() && busySwitches.isEmpty()) {
                     context.reports.addPingReply(round);
                 }
-            }));
+            });
+            // A disconnected switch still forwards, and its queues are unknown.
+            awaitedSwitches.set(switchNumber, isPinged || !context.interior.network.isSwitchDead(switchNumber));
         }
     }
 }

@@ -80,6 +80,10 @@ final class ReportBuffer {
         getOrAddCounters(round, round).setAreSwitchesResponsive(true);
     }
 
+    void addSaturatedLink(long round) {
+        getOrAddCounters(round, round).setHasSaturatedLink(true);
+    }
+
     private RouteCounters.Builder getOrAddCounters(long round, long asOfRound) {
         hasUrgentCounters |= round == urgentRound;
         return counters.getOrAddGroup(round, asOfRound);

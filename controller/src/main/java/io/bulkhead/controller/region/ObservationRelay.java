@@ -149,12 +149,18 @@ final class ObservationRelay {
     }
 
     private void relayPingReply(Child child, RouteCounters counters) {
+        Long parentRound = parentRounds.get(counters.getRound());
+        if (parentRound == null) {
+            return;
+        }
+        if (counters.getHasSaturatedLink() && counters.getRound() == pingRound) {
+            report.addSaturatedLink(parentRound);
+        }
         if (counters.getAreSwitchesResponsive()
                 && counters.getRound() == pingRound
                 && pingedChildren.get(child.number)) {
             pingedChildren.clear(child.number);
-            Long parentRound = parentRounds.get(pingRound);
-            if (pingedChildren.isEmpty() && parentRound != null) {
+            if (pingedChildren.isEmpty()) {
                 report.addPingReply(parentRound);
             }
         }

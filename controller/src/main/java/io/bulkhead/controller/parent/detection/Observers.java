@@ -2,8 +2,12 @@ package io.bulkhead.controller.parent.detection;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.protocol.RouteCounters;
+import io.bulkhead.protocol.TrustState;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.Arrays;
 
 /** Maps the counters that a child reports to the observers of a route, which {@link Loss} defines. */
 final class Observers {
@@ -28,6 +32,16 @@ final class Observers {
                 consumer.accept(counters.getRouteLabels(index), exit, packetCount);
             }
         }
+    }
+
+    /**
+     * Returns the domains whose queues are between two observers. A region may count behind its first domain, if that has
+     * no session or is not trusted.
+     */
+    static int[] listQueueingDomains(Children children, Route route, int fromIndex, int toIndex) {
+        boolean mayCountLate = children.getChild(route.domains[toIndex]).getMembers().stream()
+                .anyMatch(member -> member.getStatus().getState() != TrustState.HEALTHY);
+        return Arrays.copyOfRange(route.domains, fromIndex, mayCountLate ? toIndex + 1 : toIndex);
     }
 
     /** Returns -1 if there is none, or two: a route that returns by the link that it left by has two under one name. */

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /** Runs the checks of single routes, and has the flows leave a route whose loss is proven. */
 final class RouteChecks {
@@ -241,8 +242,8 @@ final class RouteChecks {
     /** A stalled switch or a queue still has its packets, so a timeout runs only once the span's children have answered pings. */
     private long findOverdueNs(RouteCheck check, int fromIndex, int toIndex, long endNs, long nowNs) {
         long overdueNs = endNs - PACKET_TIMEOUT_NS;
-        for (int index = fromIndex; index < toIndex; index++) {
-            Child child = children.getChild(check.route.domains[index]);
+        for (int domain : Observers.listQueueingDomains(children, check.route, fromIndex, toIndex)) {
+            Child child = children.getChild(domain);
             if (child.isRegion || child.getSession() == null) {
                 overdueNs = Math.min(overdueNs, endNs - UNPINGED_PACKET_TIMEOUT_NS);
             }
@@ -332,18 +333,29 @@ final class RouteChecks {
         }
         lossy.hasSteadyLoss |= loss.kind() == Loss.Kind.STEADY;
         lossy.deliversSomePackets |= check.meter.losesSomeProbes();
-        if (loss.kind() != Loss.Kind.TOTAL) {
+        if (loss.kind() != Loss.Kind.TOTAL || mayBeStarved(check, loss, nowNs)) {
             return;
         }
         long silenceMs = (loss.endNs() - loss.startNs()) / Timing.MS;
         long minLossMs = SHUTTING_LOSS_MS * (lossy.deliversSomePackets ? LOSSY_SHUTTING_FACTOR : 1);
         // A domain without a session cannot tell of a backlog, so its short timeout only moves flows.
-        boolean hasUnpingedDomain =
-                Arrays.stream(route.domains, loss.fromIndex(), loss.toIndex()).anyMatch(this::cannotReportCuts);
+        boolean hasUnpingedDomain = streamQueueingDomains(route, loss)
+                .anyMatch(domain ->
+                        cannotReportCuts(domain) || children.getChild(domain).hasUnreachableDomain());
         long minSilenceMs = MIN_SHUTTING_SILENCE_MS + (hasUnpingedDomain ? check.getMaxDelayNs() / Timing.MS : 0);
         if (silenceMs >= minSilenceMs && loss.lostCount() >= minLossMs / silenceMs) {
             failures.failLossyRoute(route, loss.fromIndex(), loss.toIndex(), nowNs);
         }
+    }
+
+    /** Strict priority can hold a queue's packets beyond any timeout, so on a saturated link only a probe proves their loss. */
+    private boolean mayBeStarved(RouteCheck check, Loss loss, long nowNs) {
+        return !check.meter.hasProbeArrivedSince(loss.startNs())
+                && streamQueueingDomains(check.route, loss).anyMatch(domain -> rounds.hasSaturatedLink(domain, nowNs));
+    }
+
+    private IntStream streamQueueingDomains(Route route, Loss loss) {
+        return Arrays.stream(Observers.listQueueingDomains(children, route, loss.fromIndex(), loss.toIndex()));
     }
 
     private void clearIfRecovered(RouteCheck check) {

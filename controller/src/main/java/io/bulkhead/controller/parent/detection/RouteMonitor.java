@@ -304,10 +304,7 @@ public final class RouteMonitor implements RouteTable.Listener {
         }
     }
 
-    /**
-     * The count proves nothing unless the source could send the probes before it, and no queue still holds them. A ping
-     * omits disconnected switches.
-     */
+    /** The count proves nothing unless the source could send the probes before it, and no queue still holds them. */
     private void recordZeroCount(Route route, long countNs) {
         boolean wasExitAvailable =
                 route.links.length == 0 || exitUnavailableTimesNs[route.links[0]] + 3 * POLL_INTERVAL_NS < countNs;
@@ -320,8 +317,10 @@ public final class RouteMonitor implements RouteTable.Listener {
     }
 
     /** Returns the source, and the other domains that a packet leaves before the route's last counter. */
-    private static IntStream streamSendingDomains(Route route) {
-        return Arrays.stream(route.domains, 0, Math.max(1, route.links.length));
+    private IntStream streamSendingDomains(Route route) {
+        return route.links.length == 0
+                ? IntStream.of(route.getSourceDomain())
+                : Arrays.stream(Observers.listQueueingDomains(children, route, 0, route.links.length));
     }
 
     private void applyFindings(CounterAnalysis.Batch closed) {
