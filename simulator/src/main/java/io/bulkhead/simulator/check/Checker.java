@@ -186,8 +186,8 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         statuses.checkRecord(history, record);
     }
 
-    void checkSettledRecords() {
-        statuses.checkSettledRecords();
+    void checkSettledRecords(boolean allowsEndedLoss) {
+        statuses.checkSettledRecords(allowsEndedLoss);
     }
 
     boolean hasEndpointInLiar(RequestHistory history) {

@@ -145,20 +145,20 @@ public final class ContainmentChecker {
                                         other -> other.getDiversityGroup().equals(group)))) {
             return Optional.empty();
         }
-        long hiddenKbps = sumHiddenBandwidthKbps(others);
+        long hiddenKbps =
+                sumBandwidthKbps(others.stream().filter(this::mayHaveHiddenPath).toList());
         Arrays.setAll(residualsKbps, index -> residualsKbps[index] - hiddenKbps);
         return Optional.ofNullable(new PathRules(fabric, spec).findWitness(residualsKbps))
                 .map(paths -> "flow %s %s, but could avoid the liars on %s".formatted(spec.getId(), symptom, paths));
     }
 
-    /** The tables need not show what is reserved for a flow that a liar can withhold, or keep in preparation. */
+    /** The tables need not show what is reserved for a flow that a liar can withhold. */
     private boolean mayHaveHiddenPath(FlowMonitor monitor) {
         return (checker.hasEndpointInLiar(monitor.history) && !monitor.isRetired)
-                || monitor.getWalks().stream().anyMatch(walk -> !walk.isComplete() && walk.crossesCompromisedDomain())
-                || mayBeInPreparation(monitor);
+                || monitor.getWalks().stream().anyMatch(walk -> !walk.isComplete() && walk.crossesCompromisedDomain());
     }
 
-    /** Only a flow that needs a liar can stay in preparation. */
+    /** Only a flow that needs a liar can stay in preparation. That explains a reservation, but no harm to another flow. */
     private boolean mayBeInPreparation(FlowMonitor monitor) {
         FlowSpec spec = monitor.history.getLatestSpec();
         if (spec == null
@@ -180,9 +180,8 @@ public final class ContainmentChecker {
         return residualsKbps;
     }
 
-    private long sumHiddenBandwidthKbps(Collection<FlowMonitor> monitors) {
+    private static long sumBandwidthKbps(Collection<FlowMonitor> monitors) {
         return monitors.stream()
-                .filter(this::mayHaveHiddenPath)
                 .mapToLong(monitor -> monitor.history.getMaxBandwidthKbps(0))
                 .sum();
     }
@@ -193,9 +192,12 @@ public final class ContainmentChecker {
             return Optional.of("the parent does not answer");
         }
         long[] limitsKbps = new long[fabric.getWires().size()];
-        Arrays.fill(limitsKbps, sumHiddenBandwidthKbps(checker.getMonitors()));
+        List<FlowMonitor> hidden = checker.getMonitors().stream()
+                .filter(monitor -> mayHaveHiddenPath(monitor) || mayBeInPreparation(monitor))
+                .toList();
+        Arrays.fill(limitsKbps, sumBandwidthKbps(hidden));
         for (FlowMonitor monitor : checker.getMonitors()) {
-            for (Walk walk : mayHaveHiddenPath(monitor) ? List.<Walk>of() : monitor.getWalks()) {
+            for (Walk walk : hidden.contains(monitor) ? List.<Walk>of() : monitor.getWalks()) {
                 walk.wires().forEach(wire -> limitsKbps[wire.index()] += monitor.history.getMaxBandwidthKbps());
             }
         }

@@ -165,7 +165,10 @@ final class FlowMonitor {
         boolean isShut = active != null
                 && active.isOpen()
                 && (newActive == null || (hasVersion(newActive, active) && !newActive.isOpen()));
-        if (active != null && isShut && !isUnprotected(active) && !mayShutPath(node, active)) {
+        if (active != null
+                && isShut
+                && !isUnprotected(active)
+                && !getVersion(active).mayBeShutBy(node.getDomain())) {
             throw createViolation(
                     FAIL_STATIC, node + " shut the working active " + active + " with no current failure");
         }
@@ -179,12 +182,6 @@ final class FlowMonitor {
                     "with no request or failure, %s and %s became %s and %s"
                             .formatted(active, standby, newActive, newStandby));
         }
-    }
-
-    /** The removal of a failed route waits for the ingress to answer every commit that names it. */
-    private boolean mayShutPath(SwitchNode node, Walk walk) {
-        PathVersion version = getVersion(walk);
-        return version.mayBeShutBy(node.getDomain()) || version.mayBeShutBy(ingress.getDomain());
     }
 
     /** Returns whether a failure or a liar on the path, or a request that withdraws the match, allows the path to break. */

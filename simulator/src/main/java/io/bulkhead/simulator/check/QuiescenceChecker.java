@@ -41,6 +41,10 @@ import org.jspecify.annotations.Nullable;
 /** Checks what must hold once the faults have ended: each wait runs until it does, or throws what still does not. */
 public final class QuiescenceChecker {
     static final long TIMEOUT_NS = 30 * SECOND_NS;
+
+    /** It takes 512 packets to show that a loss has ended, and an idle route gets one probe a second. */
+    private static final long LOSS_RECOVERY_TIMEOUT_NS = 600 * SECOND_NS;
+
     private static final long POLL_INTERVAL_NS = 100 * MILLISECOND_NS;
     private static final long QUIET_PERIOD_NS = 250 * MILLISECOND_NS;
     private static final List<String> DOMAIN_GAUGES =
@@ -89,14 +93,21 @@ public final class QuiescenceChecker {
 
     /** Waits until every flow is deleted, compliant or rightly refused. The installed ones become bystanders. */
     public void waitUntilResolved() {
-        waitUntilPassing(() -> {
-            checkRequests();
-            checkPaths();
-            checkRefusals();
-            checker.checkSettledRecords();
-            checkControllers();
-        });
+        waitUntilPassing(() -> checkResolved(true));
+        try {
+            checker.checkSettledRecords(false);
+        } catch (Violation endedLoss) {
+            waitUntilPassing(() -> checkResolved(false), LOSS_RECOVERY_TIMEOUT_NS);
+        }
         checker.markQuiescent(operator);
+    }
+
+    private void checkResolved(boolean allowsEndedLoss) {
+        checkRequests();
+        checkPaths();
+        checkRefusals();
+        checker.checkSettledRecords(allowsEndedLoss);
+        checkControllers();
     }
 
     public void waitUntilParentAnswers() {
@@ -134,7 +145,11 @@ public final class QuiescenceChecker {
     }
 
     private void waitUntilPassing(Runnable check) {
-        long deadlineNs = scheduler.getNowNs() + TIMEOUT_NS;
+        waitUntilPassing(check, TIMEOUT_NS);
+    }
+
+    private void waitUntilPassing(Runnable check, long timeoutNs) {
+        long deadlineNs = scheduler.getNowNs() + timeoutNs;
         while (true) {
             scheduler.runFor(POLL_INTERVAL_NS);
             boolean isTimedOut = scheduler.getNowNs() >= deadlineNs;

@@ -122,8 +122,8 @@ final class StatusChecker {
         }
     }
 
-    /** At quiescence, each record says exactly what the tables do. */
-    void checkSettledRecords() {
+    /** At quiescence, each record says exactly what the tables do. With {@code allowsEndedLoss}, it may still show a loss. */
+    void checkSettledRecords(boolean allowsEndedLoss) {
         for (RequestHistory history : checker.getHistories()) {
             FlowRecord record = cluster.getOperator().findRecord(history.flowId);
             if (record == null || record.getState() == FlowState.DELETED) {
@@ -131,10 +131,10 @@ final class StatusChecker {
             }
             List<Walk> walks = checker.getMonitor(record.getSpec()).getWalks();
             boolean isWorking = !walks.isEmpty() && fabric.isWorking(walks.get(0));
-            // It takes hundreds of packets to show that a loss has ended.
             FlowHealth.Level level = record.getHealth().getLevel();
             boolean isHealthTrue = level == FlowHealth.Level.OK
-                    || (level == FlowHealth.Level.DEGRADED
+                    || (allowsEndedLoss
+                            && level == FlowHealth.Level.DEGRADED
                             && LOSS_CAUSES.contains(record.getHealth().getCause())
                             && hasEverFailed(record));
             if (!listVersions(record).equals(Lists.transform(walks, Walk::version))

@@ -1,0 +1,129 @@
+package io.bulkhead.simulator;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.bulkhead.simulator.ChainFixture.MS;
+import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Conditions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Cuts after which a flow is not rerouted, or rightly refused, within 2 s. A failed set-up throws no AssertionError. */
+class RerouteBoundTest {
+    private static final long BOUND_MS = 2_000;
+    private static final Map<String, String> REGION =
+            Map.of("h", "middle", "x", "middle", "k", "middle", "c", "middle");
+
+    /** Only the parent finds a new path across domains. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowIsReroutedWhileParentIsDown() {
+        ChainFixture fixture = new ChainFixture("200 a b e", "400 a c e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        checkState(fixture.isRoutedThrough(flow, "b"));
+        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 3_000 * MS, true);
+
+        fixture.cutLink("a-b");
+
+        assertRerouted(fixture.measureMsUntil(() -> fixture.isForwarding(flow)));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowIsReroutedBesideSeveralFlappingDomains() {
+        ChainFixture fixture = new ChainFixture("100 a b e", "200 a x e", "300 a y e", "900 a c e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        checkState(fixture.isRoutedThrough(flow, "b"));
+        List.of("x", "y").forEach(id -> fixture.cluster.setLie(id, Optional.of(Lie.of(Behavior.PORT_FLAP))));
+
+        fixture.cutLink("a-b");
+
+        assertRerouted(fixture.measureMsUntil(() -> fixture.isForwarding(flow)));
+    }
+
+    private static void assertRerouted(long rerouteMs) {
+        checkState(rerouteMs < 10_000, "the flow was not rerouted after %s ms", rerouteMs);
+        assertThat(rerouteMs).isLessThanOrEqualTo(BOUND_MS);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowToPausedDomainIsReroutedOrRefused() {
+        ChainFixture fixture = new ChainFixture("200 a b e", "400 a c e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        checkState(fixture.isRoutedThrough(flow, "b"));
+        fixture.cluster.getGroup("e").injectFault(Group.Fault.PAUSE, 10_000 * MS, true);
+
+        fixture.cutLink("a-b");
+
+        assertThat(fixture.measureMsUntil(() ->
+                        fixture.isForwarding(flow) || fixture.getRecord(flow).getState() == FlowState.REFUSED))
+                .isLessThanOrEqualTo(BOUND_MS);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void regionReroutesAroundDomainThatDropsEverything() {
+        checkState(measureMsAroundBlackhole(Map.of(), Behavior.BLACKHOLE) <= BOUND_MS);
+
+        assertThat(measureMsAroundBlackhole(REGION, Behavior.BLACKHOLE)).isLessThanOrEqualTo(BOUND_MS);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void regionReroutesAroundDomainThatForwardsOnlyProbes() {
+        checkState(measureMsAroundBlackhole(Map.of(), Behavior.SELECTIVE_BLACKHOLE) <= BOUND_MS);
+
+        assertThat(measureMsAroundBlackhole(REGION, Behavior.SELECTIVE_BLACKHOLE))
+                .isLessThanOrEqualTo(BOUND_MS);
+    }
+
+    /** After the cut, the best path crosses the liar x between two honest domains, and the only other crosses c. */
+    private static long measureMsAroundBlackhole(Map<String, String> regionIds, Behavior behavior) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, regionIds, "100 a b e", "200 a h x k e", "600 h c k");
+        FlowSpec flow = fixture.startFlow("a", "e");
+        fixture.runForMs(1_000);
+        checkState(fixture.isRoutedThrough(flow, "b"));
+        fixture.cluster.setLie("x", Optional.of(Lie.of(behavior)));
+        fixture.cutLink("a-b");
+        return fixture.measureMsUntil(() -> fixture.isForwarding(flow) && fixture.isRoutedThrough(flow, "c"));
+    }
+
+    /** Switch 0 reaches switch 1 through 2, 3 or 4, with increasing latency. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowIsReroutedAroundSwitchThatHangsWithItsConnectionOpen() {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> switches = builder.addDomain("a", 5);
+        List<String> linkIds = new ArrayList<>();
+        for (int index = 2; index < 5; index++) {
+            linkIds.add(builder.addLink(switches.get(0), switches.get(index), 100 * index, WIDE_KBPS, List.of()));
+            builder.addLink(switches.get(index), switches.get(1), 100, WIDE_KBPS, List.of());
+        }
+        ContainmentFixture fixture = new ContainmentFixture(builder.build());
+        FlowSpec flow = ContainmentFixture.createFlow(1, "a", "a");
+        fixture.putFlow(flow, 3_000);
+        checkState(fixture.deliversPacket(flow));
+        fixture.simulation.fabric().getSwitch(switches.get(3).id()).getHost().setPaused(true);
+
+        fixture.simulation.fabric().setLinkCut(linkIds.get(0), true, MS);
+        fixture.runForMs(BOUND_MS);
+        boolean isReroutedInTime = fixture.deliversPacket(flow);
+
+        fixture.runForMs(3_000);
+        checkState(fixture.deliversPacket(flow));
+        assertThat(isReroutedInTime).isTrue();
+    }
+}
