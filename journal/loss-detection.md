@@ -101,7 +101,7 @@ One delivering witness blocks an exclusion, and four kinds of false delivery did
 Each time, the fallback then impaired all of the carrier's routes. Moving them made the round trip 300 ms and more, which delayed the proof further.
 
 In successive single runs of the two scenarios with a fiber cut, the flows were out of the blackhole after 3.1, 7.3, 3.1, 4.1 and 2.0 s at p99.
-Other changes also shortened the activation meanwhile. [Performance](../docs/performance.md#blackholes) has the latest runs.
+Other changes also shortened the activation meanwhile. [Performance](../docs/performance.md#other-cases) has the latest runs.
 
 ### No fault
 

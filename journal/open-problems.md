@@ -37,7 +37,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - Avoiding a switch with a full label table also excludes legs that could share its segments, so a false refusal is possible. So it is beside an overloaded region, and for the
   capacity of failed routes while the top group is down.
 - A port that [stale paths](bug-stale-path-closes-port.md) have overbooked stays closed to a flow that fits.
-- A region's repairs do not wait for [more urgent ones](bug-repair-order.md) of the top group.
+- A region's repairs do not wait for [more urgent ones](bug-repair-order.md) of the top group, and a plan evicts at most 64 entries for a late one.
 - With three tiers and disk losses made frequent, 1 of 10,000 seeds failed. A region with old disks reported an obsolete refusal before it noticed
   its loss, and the top group then replaced a healthy path. See [Lost state](lost-state.md).
 - Five seeds with lost disks ended with an overbooked link or an excess reservation, and are not traced. In another, a flow that delivered nothing
@@ -48,6 +48,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 - A host gets 225/256 of `bandwidth_kbps`, and a flow that queues for longer than the delay of its class loses packets at a meter. See [the options](bug-conforming-flows-lose-packets.md).
 - [Fragmented datagrams](bug-fragments-lost-while-ok.md) are dropped, and [unpadded frames](bug-unpadded-frames.md) can overload a link.
+- Meters round up, and no ledger reserves the excess: 1 kbit/s for each flow, and 2 kbit/s for each route.
 - The [drain time](bug-move-drops-queued-packets.md) counts at most 10 s of a path's latency.
 - A [backlog](bug-backlog-taken-for-loss.md) of over 750 ms fails a new route's probe.
 
@@ -59,7 +60,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A working path that its lying source has [denied](denied-paths.md) is removed before its replacement. On a slow machine that can be over 2 s after the
   release, which is a violation. One of 11 runs of `region-forge`, on a much slower machine, removed 41 paths late and ended with 633 false refusals. It is untraced.
 - A liar's false shared SRLGs can get other members of a [diversity group](flow-rules.md) refused.
-- One domain can delay every update through its region by 0.6 s, or make the region suspect. A region can keep offering a leg through a liar.
+- One domain can delay every update through its region by 0.6 s, or make the region suspect. A region never routes around a blackhole between two domains that the flow must cross.
 - `bulkhead upgrade` is untested in an external carrier's directory. The cost of a tip's third signature, of secret probes and of the faster latency audit is not measured at full size.
 
 ## Operations
@@ -74,11 +75,9 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 - The tests for meters, queues, certificates, lost state, and the parent's floods, alarms, restarts and restores were seen failing only with the fix disabled.
 - On two slow shared vCPUs, three tests of `LabIT` end with flows still pending. They pass on two vCPUs that run nothing else.
-- Nobody has reviewed three widened checks of the simulator (`FlowMonitor.mayShutPath`, outages while an ingress switch has no power, and
-  `StatusChecker.isFenced`), the new wait in `IngressTest`, or the deletion of the detector of delayed searches.
+- The simulator's check of `deleted` still [allows a fenced switch](loosened-checks.md) to keep its entry. Nobody has reviewed the deletion of the detector of delayed searches.
 - At 6e3887ef, one run of `small` `domain-leader-isolate-from-parent` ended with a pending flow and 3 false refusals, and `wolders` `fiber-cut-partition` took
   413 ms against 295 without the partition. The first two runs overlapped on one machine. Neither result is traced.
-- Netty reports one leaked buffer during the integration tests. Its source is not known.
 - Changes to the controllers shift the seeds' schedules, so a pinned seed soon stops replaying its fault.
 - One overloaded lab run had 709 `packet_crossed_failed_link`. The lab may have applied the cut late in some partitions; that is not traced.
 - The plans' bound on the parent's heap rests on an estimate of 3.5 KiB for each entry. No run has reached the flow limit with plans.
