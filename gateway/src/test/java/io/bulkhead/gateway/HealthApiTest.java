@@ -58,6 +58,19 @@ class HealthApiTest extends GatewayTestBase {
     }
 
     @Test
+    void flowWithinOneSwitchLacksNoStandby() throws Exception {
+        List<String> ids = cluster.putFlows(1);
+        cluster.installFlows(ids);
+
+        cluster.parent.updateFlows(ids, flow -> {
+            flow.removePaths(1).getSpecBuilder().addDiversity(Diversity.LINK);
+            flow.getPathsBuilder(0).setNeedsNoStandby(true);
+        });
+
+        assertThat(listValues("/v1/flows?health=ok", "flows", "id")).isEqualTo(ids);
+    }
+
+    @Test
     void doesNotPresentMirrorAsCurrentWithoutParent() throws Exception {
         int gatewayIndex = cluster.startGateway(Clock.systemUTC(), Duration.ofSeconds(2));
         List<String> ids = cluster.putFlows(2);

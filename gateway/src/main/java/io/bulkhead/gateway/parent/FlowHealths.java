@@ -39,7 +39,9 @@ public final class FlowHealths {
         if (reported.getLevel() == Level.DEGRADED) {
             return reported;
         }
-        if (pathCount == 1 && flow.getSpec().getDiversityCount() > 0) {
+        if (pathCount == 1
+                && flow.getSpec().getDiversityCount() > 0
+                && !flow.getPaths(0).getNeedsNoStandby()) {
             return NO_STANDBY;
         }
         return flow.getState() == FlowState.REFUSED ? RULES_NOT_MET : FlowHealth.getDefaultInstance();
