@@ -44,5 +44,5 @@ delayed the suspicion of a lying region from 5.1 to 7.2 s in `RegionTest`.
 **Cost.** Total loss that includes probes is found after 2.5 to 3 s in a domain with a disconnected switch. Beside a saturated link, or a liar that claims one, a flow that
 loses all its packets and has no other path stays `degraded` and is not refused. `RouteCounters` has another field.
 
-**Still open.** A flow shows `degraded` after a backlog beyond its class's delay, or of over 450 ms in a domain without controllers. Only a child that can read the
+**Still open.** A flow shows `degraded` after a backlog beyond its class's delay, or of over 450 ms in a domain without controllers (its test is expected to fail). Only a child that can read the
 saturated link reports it.

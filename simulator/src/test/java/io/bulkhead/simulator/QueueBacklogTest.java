@@ -97,6 +97,21 @@ class QueueBacklogTest {
         assertThat(fixture.isForwarding(flow)).isTrue();
     }
 
+    /** A domain without controllers reports neither a cut nor a backlog, and flows must leave a cut quickly. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void backlogInADomainWithoutControllersIsNoLoss() {
+        ChainFixture fixture = new ChainFixture(CHAIN);
+        fixture.startFlow("a", "e");
+        FlowSpec expedited = putExpeditedFlow(fixture, "b", "c");
+        fixture.cluster.getGroup("b").injectFault(Group.Fault.KILL, 60_000 * ChainFixture.MS, true);
+        fixture.runForMs(10_000);
+
+        runBacklog(fixture, expedited, () -> {});
+
+        assertThat(fixture.getParentMetric("bulkhead_lossy_routes_total")).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void saturatedLinkShutsNoRouteUntilItIsIdle(boolean hasRegions) {

@@ -4,14 +4,12 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The only path of a flow fails for 20 ms. A failed set-up throws no AssertionError. */
 class RepairedPathTest {
+    /** The only path of a flow fails for 20 ms. A failed set-up throws no AssertionError. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void pathIsNotShutAfterItsRepair() {
@@ -22,13 +20,11 @@ class RepairedPathTest {
         fixture.repairLink("b");
         fixture.runForMs(50);
         checkState(fixture.isForwarding(flow));
-        List<Boolean> forwardingSamples = new ArrayList<>();
-        fixture.repeatTask(1, () -> forwardingSamples.add(fixture.isForwarding(flow)));
+        AtomicInteger outageMs = new AtomicInteger();
+        fixture.repeatTask(1, () -> outageMs.addAndGet(fixture.isForwarding(flow) ? 0 : 1));
 
         fixture.runForMs(2_000);
 
-        assertThat(Collections.frequency(forwardingSamples, false))
-                .as("the outage in ms")
-                .isZero();
+        assertThat(outageMs).hasValue(0);
     }
 }
