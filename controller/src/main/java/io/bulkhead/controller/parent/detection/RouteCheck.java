@@ -96,18 +96,11 @@ final class RouteCheck {
                 Math.max(MIN_PROBE_INTERVAL_NS, PROBE_INTERVAL_AT_1_KBPS_NS / Math.max(1, route.getRateKbps())));
     }
 
-    /** Returns the latency of a path on the route. */
-    long getLatencyNs() {
-        return route.paths.isEmpty()
-                ? 0
-                : QueueModel.getDrainedLatencyNs(route.paths.get(0).getRecord().getLatencyUs());
-    }
-
     /** Returns how long a packet may take if queues hold a backlog. */
     long getMaxDelayNs() {
         long queueDelayMs =
                 route.isOverbooked() ? QueueModel.MAX_DELAY_MS : QueueModel.getMaxDelayMs(route.record.getQueueClass());
-        return getLatencyNs() + queueDelayMs * Timing.MS;
+        return route.getLatencyNs() + queueDelayMs * Timing.MS;
     }
 
     boolean isMeasuring() {

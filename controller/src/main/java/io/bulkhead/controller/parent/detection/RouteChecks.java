@@ -256,7 +256,7 @@ final class RouteChecks {
                 overdueNs = Math.min(overdueNs, rounds.findResponsiveSinceNs(child.number, endNs));
             }
         }
-        return Math.min(overdueNs, endNs - PACKET_TIMEOUT_NS - check.getLatencyNs());
+        return Math.min(overdueNs, endNs - PACKET_TIMEOUT_NS - check.route.getLatencyNs());
     }
 
     private void queueFindings(RouteCheck check, List<Loss> losses, Listener listener) {

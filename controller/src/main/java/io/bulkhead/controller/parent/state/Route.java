@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.state;
 
 import io.bulkhead.controller.ProbeNonces;
 import io.bulkhead.model.MeterLimit;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Probe;
@@ -71,6 +72,8 @@ public final class Route {
     public final boolean isInherited;
 
     public final long createdNs;
+
+    private final long linkLatencyUs;
     /** In no particular order. {@link Path#routeIndex} is each one's index. */
     public final List<Path> paths = new ArrayList<>(2);
 
@@ -137,6 +140,7 @@ public final class Route {
         for (int index = 0; index < links.length; index++) {
             domains[index + 1] = topology.getToDomain(links[index]);
         }
+        linkLatencyUs = Arrays.stream(links).mapToLong(topology::getLatencyUs).sum();
     }
 
     public boolean isInUse() {
@@ -306,6 +310,12 @@ public final class Route {
 
     public boolean isProbeAwaited() {
         return awaitedSinceNs != Long.MAX_VALUE;
+    }
+
+    /** Returns the latency of a path on the route, or at least that of its links: a region knows no whole inherited path. */
+    public long getLatencyNs() {
+        long pathLatencyUs = paths.isEmpty() ? 0 : paths.get(0).getRecord().getLatencyUs();
+        return QueueModel.getDrainedLatencyNs(Math.max(pathLatencyUs, linkLatencyUs));
     }
 
     public long getProbeWaitNs(long nowNs) {

@@ -117,7 +117,9 @@ public final class RouteVerifier<T> {
     /** A lost probe can implicate two transit domains, which share one deadline. The second attempt has the last quarter. */
     private long computeTimeoutNs(Route route) {
         long deadlineNs = parent.getSettings().deadlineNs();
-        long timeoutNs = deadlineNs * 3 / 4 + parent.deadlines().getCongestionNs();
+        // Only an unusually long route needs more, so a false latency of ordinary size gains a liar no time.
+        long timeoutNs = Math.max(deadlineNs * 3 / 4, route.getLatencyNs() + deadlineNs / 2)
+                + parent.deadlines().getCongestionNs();
         return route.links.length > 2 ? timeoutNs : Math.max(timeoutNs, deadlineNs);
     }
 

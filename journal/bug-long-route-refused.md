@@ -1,0 +1,16 @@
+# A route with over 750 ms of latency was refused
+
+**Found by** a model-made tester, on real processes.
+
+**Symptom.** A flow with a bound of 5 s, whose only path had 1.5 s, was refused with `no_path`.
+
+**Cause.** A new route's probe had 750 ms or 1 s, whatever the route's latency. With that fixed, a region still shut such a route: it has no path on a transit
+route, and so timed packets out as if the route had no latency.
+
+**Fix.** A probe has at least 500 ms beyond the latency. A route's latency is at least the sum of its links'.
+
+**Cost.** A liar that claims over 250 ms can hold a flow up for longer than one deadline, if the flow's bound admits that latency and it has no shorter path.
+
+**Limit.** A transit region does not count the latency of its domains' legs.
+
+**Test.** `LongRouteTest`.
