@@ -35,6 +35,7 @@ public final class RegionNegotiation {
     private @Nullable Candidate candidate;
     private int answeredCount;
     private BitSet avoidedLastResorts;
+    private List<Integer> rankedLastResorts = List.of();
     private BitSet avoidedLinks = new BitSet(0);
 
     /** The directed links that the searches for the correction found full. */
@@ -59,6 +60,11 @@ public final class RegionNegotiation {
     /** Must precede {@link #advance}. The caller must not change {@code links}. */
     public void avoidLinks(BitSet links) {
         avoidedLinks = links;
+    }
+
+    /** Must precede {@link #advance}. A request that needs some last resorts still avoids those of {@code domains} that it can, in order. */
+    public void rankLastResorts(List<Integer> domains) {
+        rankedLastResorts = domains;
     }
 
     /** Stores an untrusted answer to a request of the last {@link Step.Ask}. Any other answer is ignored. */
@@ -176,12 +182,15 @@ public final class RegionNegotiation {
         if (next != null && answeredCount < MAX_ROUND_COUNT) {
             return askDomains(next);
         }
-        if (findings.admitsLastResorts && !avoidedLastResorts.isEmpty()) {
+        boolean admitsAvoided = findings.admitsLastResorts && !avoidedLastResorts.isEmpty();
+        if (admitsAvoided && offer == null && next == null) {
+            admitNeededLastResorts(finder);
+            return searchAgain(finder, null);
+        } else if (admitsAvoided) {
             avoidedLastResorts = new BitSet();
-            return searchAgain(finder, offer);
         }
         // The correction holds for all of the flow's candidates, so no exclusion may raise it.
-        if (findings.discardExclusions() || next != null) {
+        if (findings.discardExclusions() || next != null || admitsAvoided) {
             leaves = List.of(new PairSearch.Leaf(createConstraints(), 0));
         }
         CostCorrection.Builder correction = RegionCorrection.build(demand, finder, request.message, leaves);
@@ -197,6 +206,15 @@ public final class RegionNegotiation {
         Step.Answered result = offer == null ? NO_LEG_AT_ALL : offer;
         return new Step.Answered(
                 result.answer().toBuilder().setCorrection(correction).build(), result.legs(), result.reverseLegs());
+    }
+
+    /** A liar's neighbours are last resorts too. One of them that the legs need must not bring the liar back in. */
+    private void admitNeededLastResorts(RegionPathFinder finder) {
+        avoidedLastResorts = new BitSet();
+        for (int domain : rankedLastResorts) {
+            avoidedLastResorts.set(domain);
+            avoidedLastResorts.set(domain, findCandidate(finder, SideRequest::getLimitUs, new ArrayList<>()) != null);
+        }
     }
 
     /** Returns whether {@code other} may be shorter than the held legs by enough to be worth a round. */

@@ -14,7 +14,9 @@ import io.bulkhead.protocol.TrustState;
 import io.bulkhead.replication.StoreContents;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -164,6 +166,16 @@ public final class TrustRegistry {
     /** Returns the domains that get new transit only for flows that have no other path. */
     public BitSet getLastResorts() {
         return lastResorts;
+    }
+
+    /** Returns {@link #getLastResorts}: the suspects first, and then by their latest failure, of which a liar has every one. */
+    public List<Integer> rankLastResorts() {
+        return lastResorts.stream()
+                .boxed()
+                .sorted(Comparator.<Integer, Boolean>comparing(this::isSuspect)
+                        .thenComparingLong(domain -> states[domain].slowUntilNs)
+                        .reversed())
+                .toList();
     }
 
     public boolean isSuspect(int domain) {

@@ -8,12 +8,13 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
  * What the searches of one update leave out. The first avoids every last resort, and the last none. Those between avoid
  * one each, so that an honest domain which the flow cannot do without does not bring a liar back in. The last is
- * omitted if a domain has just used up its deadline.
+ * omitted if a domain has just used up its deadline. These searches are repeated for each set of {@link SuspectLinks}.
  */
 final class Avoidance {
     private static final int MAX_SINGLE_COUNT = 3;
@@ -34,7 +35,12 @@ final class Avoidance {
     /** A search that admitted every last resort would probably wait for one of them. */
     final boolean hasLateLastResort;
 
+    private final List<BitSet> suspectLinkSets;
+
     private int level;
+
+    /** The index in {@link #suspectLinkSets}. The last level is past its end, and avoids none. */
+    private int linkLevel;
 
     Avoidance(ParentContext parent, Implications implications, Flow flow, long nowNs) {
         BitSet excluded = parent.network().addDrainedDomains(parent.trust().getExcludedDomains());
@@ -55,6 +61,7 @@ final class Avoidance {
                         excludedDomains,
                         lastResorts,
                         excludedLinks);
+        suspectLinkSets = SuspectLinks.listAvoidedSets(flow, nowNs);
         for (Flow direction : flow.getDirections()) {
             direction.getPaths().forEach(this::avoidImpairment);
         }
@@ -113,7 +120,10 @@ final class Avoidance {
         }
         // Only a flow that has compliant paths can afford to exclude it.
         if (path.flow.isCompliant() && path.route.links.length > 0) {
-            excludedLinks.set(path.route.getPort(Math.max(0, impairment.toIndex() - 1)));
+            int link = path.route.getPort(Math.max(0, impairment.toIndex() - 1));
+            if (suspectLinkSets.isEmpty() || !suspectLinkSets.get(0).get(link)) {
+                excludedLinks.set(link);
+            }
         }
     }
 
@@ -126,11 +136,16 @@ final class Avoidance {
     }
 
     BitSet getAvoidedLinks() {
-        return excludedLinks;
+        if (admitsSuspectLinks()) {
+            return excludedLinks;
+        }
+        BitSet avoided = (BitSet) excludedLinks.clone();
+        avoided.or(suspectLinkSets.get(linkLevel));
+        return avoided;
     }
 
     BitSet getAvoidedDomains() {
-        if (admitsLastResorts()) {
+        if (admitsAllDomains()) {
             return excludedDomains;
         }
         BitSet avoided = (BitSet) excludedDomains.clone();
@@ -149,16 +164,31 @@ final class Avoidance {
 
     /** Admits other last resorts, or returns false if no further search is allowed. */
     boolean widen() {
-        boolean canWiden = !admitsLastResorts() && !(isCulpritOverdue && level == getLastAvoidingLevel());
-        level += canWiden ? 1 : 0;
-        return canWiden;
+        if (!admitsAllDomains() && !(isCulpritOverdue && level == getLastAvoidingLevel())) {
+            level++;
+        } else if (!admitsSuspectLinks()) {
+            linkLevel++;
+            level = 0;
+        } else {
+            return false;
+        }
+        return true;
     }
 
     void setAdmitsLastResorts(boolean admitsAll) {
         level = admitsAll ? getLastAvoidingLevel() + 1 : 0;
+        linkLevel = admitsAll ? suspectLinkSets.size() : 0;
     }
 
     boolean admitsLastResorts() {
+        return admitsAllDomains() && admitsSuspectLinks();
+    }
+
+    private boolean admitsSuspectLinks() {
+        return linkLevel == suspectLinkSets.size();
+    }
+
+    private boolean admitsAllDomains() {
         return level > getLastAvoidingLevel() || lastResorts.isEmpty();
     }
 

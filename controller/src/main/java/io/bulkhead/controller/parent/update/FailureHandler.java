@@ -10,6 +10,7 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.FlowHealth;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -145,7 +146,8 @@ public final class FailureHandler {
         implicateDomains(route, fromIndex, toIndex, nowNs);
         for (Path path : route.paths) {
             FailureHistory.blameDomains(path.flow, route, fromIndex, toIndex, nowNs);
-            if (toIndex > 0) {
+            if (!SuspectLinks.recordLoss(context.parent.topology(), path.flow, route, fromIndex, toIndex, nowNs)
+                    && toIndex > 0) {
                 FailureHistory.blameLink(path.flow, route.getPort(toIndex - 1), nowNs);
             }
         }
@@ -210,6 +212,17 @@ public final class FailureHandler {
         context.paths.setImpairment(route, impairment);
         for (Path path : route.paths) {
             if (path.getState() == PathState.LIVE) {
+                if (impairment != null
+                        && !impairment.isFoundByChild()
+                        && impairment.health().getCause() == FlowHealth.Cause.PACKET_LOSS) {
+                    SuspectLinks.recordLoss(
+                            context.parent.topology(),
+                            path.flow,
+                            route,
+                            impairment.fromIndex(),
+                            impairment.toIndex(),
+                            context.parent.getTimeNs());
+                }
                 context.schedule.invalidateFlow(path.flow);
             }
         }

@@ -50,6 +50,9 @@ final class FlowTask implements Flow.Attachment {
     @Nullable
     FailureHistory history;
 
+    @Nullable
+    SuspectLinks suspectLinks;
+
     /** Set by {@link Mover}; read through {@link #findMove}. */
     @Nullable
     Move move;

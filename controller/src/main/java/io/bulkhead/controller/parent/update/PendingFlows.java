@@ -10,6 +10,7 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.routing.DomainCosts;
+import java.util.Comparator;
 
 /**
  * Gives clients an answer for flows that a faulty region keeps pending. Every flow with an endpoint in a region depends
@@ -90,12 +91,17 @@ final class PendingFlows {
         if (!isPending(flow) || flow.isDeleteRequested()) {
             return;
         }
-        for (Child child : children.getAll()) {
-            if (child.isRegion && isDelaying(child, flow, nowNs)) {
-                refusals.publishUnavailable(flow, child, "is faulty, and completes no update");
-                return;
-            }
-        }
+        // A liar's losses make its neighbours last resorts in their own regions, so the strongest evidence names the
+        // cause.
+        children.getAll().stream()
+                .filter(child -> child.isRegion && isDelaying(child, flow, nowNs))
+                .max(Comparator.comparing(this::isProvenLiar).thenComparing(child -> isSlowOrDistrusted(child, nowNs)))
+                .ifPresent(child -> refusals.publishUnavailable(
+                        flow,
+                        child,
+                        isSlowOrDistrusted(child, nowNs)
+                                ? "is faulty, and completes no update"
+                                : "has a domain that is at or next to a fault, and no update has completed"));
     }
 
     private static boolean isPending(Flow flow) {

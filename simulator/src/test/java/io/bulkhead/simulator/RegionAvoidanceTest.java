@@ -1,0 +1,92 @@
+package io.bulkhead.simulator;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.simulator.runtime.Conditions;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The shortest path from s to t crosses x, which lies inside an honest region. A longer one needs x's neighbours. */
+class RegionAvoidanceTest {
+    /** @param regions the members of each region, as in "s/a x/t" */
+    private static ChainFixture createFixture(Behavior behavior, String regions, String chains) {
+        Map<String, String> regionIds = new HashMap<>();
+        for (String members : Splitter.on('/').split(regions)) {
+            Splitter.on(' ').split(members).forEach(id -> regionIds.put(id, "region-" + members.replace(" ", "")));
+        }
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, regionIds, chains.split("; ", -1));
+        fixture.cluster.setLie("x", Optional.of(new Lie(behavior, Lie.Costs.HONEST, Map.of())));
+        return fixture;
+    }
+
+    private static void assertDeliveryWithin(long timeoutMs, ChainFixture fixture) {
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("s", "t"), 0);
+        AtomicInteger deliveredCount = fixture.startTraffic(flow);
+
+        assertThat(fixture.measureMsUntil(() -> deliveredCount.get() > 0)).isLessThan(timeoutMs);
+
+        fixture.runForMs(5_000);
+        assertThat(fixture.isRoutedThrough(flow, "x")).isFalse();
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
+    /** The loss is next to a link between regions that every path crosses. */
+    @ParameterizedTest
+    @CsvSource({"BLACKHOLE", "FALSE_ACK", "SESSION_FLAP", "SELECTIVE_BLACKHOLE"})
+    void flowKeepsTheLinkIntoTheLiarsRegion(Behavior behavior) {
+        assertDeliveryWithin(2_000, createFixture(behavior, "s/a x t", "900 s a t; 20 a x t"));
+    }
+
+    /** The loss makes b a last resort together with x. */
+    @ParameterizedTest
+    @CsvSource({"BLACKHOLE", "FALSE_ACK", "SESSION_FLAP", "SELECTIVE_BLACKHOLE"})
+    void neededLastResortDoesNotAdmitTheLiar(Behavior behavior) {
+        assertDeliveryWithin(2_000, createFixture(behavior, "s/a b x t", "900 s a b t; 20 a x b"));
+    }
+
+    /** The loss is seen at the region's only exit, and x is at one of its entries. */
+    @Test
+    void flowEntersTheRegionByAnotherPort() {
+        assertDeliveryWithin(2_000, createFixture(Behavior.FALSE_ACK, "s b/a x/c t", "900 s a b c t; 20 s x a"));
+    }
+
+    @Test
+    void flowTriesEachPortOfTheLiarOnce() {
+        assertDeliveryWithin(4_000, createFixture(Behavior.BLACKHOLE, "s/a x/t", "900 s a t; 20 s x a; 300 s x"));
+    }
+
+    /** Between the ports of the shortest path the region has no leg without x, and both ports are on the other path too. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowLeavesAndEntersTheRegionAgain() {
+        assertDeliveryWithin(4_000, createFixture(Behavior.SESSION_FLAP, "s c/a b x/t", "900 s a c b t; 20 a x b"));
+    }
+
+    /** The losses make t a last resort in its region, which is no fault of that region. */
+    @Test
+    void refusalCallsNoHonestRegionFaulty() {
+        ChainFixture fixture = createFixture(Behavior.FALSE_ACK, "s/x/t", "20 s x t");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("s", "t"), 100);
+        TreeSet<String> details = new TreeSet<>();
+        fixture.repeatTask(
+                20, () -> details.add(fixture.getRecord(flow).getRefusal().getDetail()));
+
+        fixture.runForMs(8_000);
+
+        checkState(fixture.getRecord(flow).getState() == FlowState.REFUSED);
+        assertThat(details).noneMatch(detail -> detail.matches(".*region-[st] is faulty.*"));
+    }
+}
