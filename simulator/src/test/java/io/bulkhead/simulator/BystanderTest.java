@@ -39,7 +39,6 @@ class BystanderTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void slowDomainDelaysNoOtherUpdateOfItsRegion() {
         assertThat(measureMsBesideDomain(550)).isLessThan(measureMsBesideDomain(0) + TOLERANCE_MS);
     }

@@ -141,6 +141,7 @@ public final class ReportHandler {
                     .toList());
         }
         // Last, so that an update never advances past a failure that the same report names.
+        report.getPartialAcknowledgementsList().forEach(session::onPartlyApplied);
         session.onApplied(report.getAppliedSequence());
     }
 

@@ -6,6 +6,7 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.controller.uplink.ParentSession.PendingCommands;
 import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.PartialAcknowledgement;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
@@ -14,7 +15,8 @@ import java.util.List;
 
 /**
  * Acknowledges a parent's Commands, in order, once their hops are in the region's log and applied by its children. The
- * routes of a child that is absent or late are reported as unconfirmed, so that it cannot stall the whole region.
+ * routes of a child that is absent or late are reported as unconfirmed, so that it cannot stall the whole region. Until then,
+ * partial acknowledgements let the updates go on that do not need it.
  */
 final class Acknowledgements {
     /** The routes whose hops one child has been sent. */
@@ -22,15 +24,20 @@ final class Acknowledgements {
 
     private static final class Pending {
         final PendingCommands commands;
+        final long sequence;
         final long receivedNs;
 
         /** By child number. */
         final Int2ObjectMap<Wait> waits = new Int2ObjectLinkedOpenHashMap<>();
 
+        /** The size of {@link #waits} at the latest partial acknowledgement. */
+        int reportedWaitCount;
+
         boolean isLogged;
 
-        Pending(PendingCommands commands, long receivedNs) {
+        Pending(PendingCommands commands, long sequence, long receivedNs) {
             this.commands = commands;
+            this.sequence = sequence;
             this.receivedNs = receivedNs;
         }
     }
@@ -50,8 +57,9 @@ final class Acknowledgements {
 
     /** {@code routes} are those whose hops this step sends for the Commands, apart from removals. */
     void add(ParentSession session, Commands commands, List<Route> routes, long nowNs) {
-        Pending pending = new Pending(session.addPending(commands), nowNs);
+        Pending pending = new Pending(session.addPending(commands), commands.getSequence(), nowNs);
         queue.add(pending);
+        pending.reportedWaitCount = commands.getAwaited() ? Integer.MAX_VALUE : 0;
         pending.isLogged = routes.isEmpty();
         if (!pending.isLogged) {
             context.batch().runAfterCommit(() -> pending.isLogged = true);
@@ -96,9 +104,35 @@ final class Acknowledgements {
             boolean isOverdue = nowNs - pending.receivedNs > getTimeoutNs();
             pending.waits.values().removeIf(wait -> abandonWait(wait, isOverdue, nowNs));
             if (!pending.isLogged || !pending.waits.isEmpty()) {
+                if (nowNs - pending.receivedNs > getSlowLagNs()) {
+                    acknowledgePartly(nowNs);
+                }
                 return;
             }
             session.confirm(queue.remove().commands);
+        }
+    }
+
+    private long getSlowLagNs() {
+        return context.environment().getSettings().deadlineNs() / 20
+                + context.deadlines().getCongestionNs();
+    }
+
+    private void acknowledgePartly(long nowNs) {
+        for (Pending pending : queue) {
+            if (!pending.isLogged) {
+                return;
+            }
+            if (pending.waits.size() < pending.reportedWaitCount
+                    && pending.waits.values().stream()
+                            .allMatch(wait -> wait.session().getLagNs(nowNs) > getSlowLagNs())) {
+                pending.reportedWaitCount = pending.waits.size();
+                PartialAcknowledgement.Builder partial =
+                        report.editAwaited().addPartialAcknowledgementsBuilder().setSequence(pending.sequence);
+                pending.waits
+                        .values()
+                        .forEach(wait -> wait.routes().forEach(route -> partial.addPendingRoutes(route.label)));
+            }
         }
     }
 

@@ -4,9 +4,15 @@ import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.PartialAcknowledgement;
 import io.bulkhead.protocol.Report;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The ordered stream of commands to one leader of a child, from its Hello until the connection closes. */
@@ -18,15 +24,28 @@ public final class Session {
     /** A report that echoes an older Commands than this may describe a failure that has been repaired since. */
     private static final long MAX_ECHO_AGE_NS = 3 * HEARTBEAT_INTERVAL_NS;
 
+    /** For one Commands. Each costs time in proportion to its updates. */
+    private static final int MAX_PARTIAL_COUNT = 4;
+
     /** Commands that asked the child to repeat its failures. */
     private record Query(long sequence, long sentNs) {}
 
     private record Waiter(long sequence, Runnable action) {}
 
+    private static final class PartialListener {
+        final Consumer<Set<Integer>> consumer;
+        int callCount;
+
+        PartialListener(Consumer<Set<Integer>> consumer) {
+            this.consumer = consumer;
+        }
+    }
+
     public final Connection<ParentMessage> connection;
     public final long childTerm;
 
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private final NavigableMap<Long, PartialListener> partialListeners = new TreeMap<>();
     private final LongArrayFIFOQueue unappliedSendTimesNs = new LongArrayFIFOQueue();
     private Commands.@Nullable Builder outbox;
 
@@ -58,8 +77,21 @@ public final class Session {
         waiters.add(new Waiter(getOutbox().setAwaited(true).getSequence(), action));
     }
 
+    /** Passes {@code listener} the pending route labels of each partial acknowledgement of this step's commands. */
+    public void setPartialListener(Consumer<Set<Integer>> listener) {
+        partialListeners.put(getOutbox().getSequence(), new PartialListener(listener));
+    }
+
+    public void onPartlyApplied(PartialAcknowledgement partial) {
+        PartialListener listener = partialListeners.get(partial.getSequence());
+        if (listener != null && partial.getSequence() <= sentSequence && listener.callCount++ < MAX_PARTIAL_COUNT) {
+            listener.consumer.accept(new HashSet<>(partial.getPendingRoutesList()));
+        }
+    }
+
     public void onApplied(long claimedSequence) {
         long sequence = Math.min(claimedSequence, sentSequence);
+        partialListeners.headMap(sequence, true).clear();
         while (sentSequence - unappliedSendTimesNs.size() < sequence) {
             unappliedSendTimesNs.dequeueLong();
         }

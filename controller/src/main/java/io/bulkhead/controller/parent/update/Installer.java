@@ -18,11 +18,15 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** Steps 2 and 3 of an update: has every domain install its hops, and proves each route with a probe. */
 final class Installer implements RouteVerifier.Listener<Update> {
     /** A flow that joins a route has it probed again: a domain may have been compromised since. */
     private static final long MAX_PROOF_AGE_NS = 50 * Timing.MS;
+
+    /** @param index in its {@link RoundBatch} */
+    private record OpenRound(int index, Update update) {}
 
     final RouteVerifier<Update> verifier;
 
@@ -32,7 +36,7 @@ final class Installer implements RouteVerifier.Listener<Update> {
     private final FailureHandler failures;
     private final Refusals refusals;
     private final List<Update> verifiedUpdates = new ArrayList<>();
-    private final Int2ObjectMap<IntArrayList> openRoundsByDomain = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<List<OpenRound>> openRoundsByDomain = new Int2ObjectOpenHashMap<>();
     private RoundBatch openRounds = new RoundBatch();
 
     Installer(
@@ -123,17 +127,25 @@ final class Installer implements RouteVerifier.Listener<Update> {
             }
         }
         openRounds.addDomain(domain);
-        IntArrayList domainRounds = openRoundsByDomain.get(domain);
-        (domainRounds == null ? addWaiter(session, domain) : domainRounds).add(openRounds.getRoundCount());
+        List<OpenRound> domainRounds = openRoundsByDomain.get(domain);
+        (domainRounds == null ? addWaiter(child, session) : domainRounds)
+                .add(new OpenRound(openRounds.getRoundCount(), update));
     }
 
-    /** Returns the list for the rounds of this step that await {@code domain}. */
-    private IntArrayList addWaiter(Session session, int domain) {
+    /** Returns the list for the rounds of this step that await {@code child}. */
+    private List<OpenRound> addWaiter(Child child, Session session) {
         RoundBatch batch = openRounds;
-        IntArrayList domainRounds = new IntArrayList();
-        openRoundsByDomain.put(domain, domainRounds);
-        session.runWhenApplied(() ->
-                domainRounds.forEach((int round) -> batch.addAnswer(round, domain, LegAnswer.getDefaultInstance())));
+        List<OpenRound> domainRounds = new ArrayList<>();
+        openRoundsByDomain.put(child.number, domainRounds);
+        Consumer<OpenRound> confirm =
+                round -> batch.addAnswer(round.index(), child.number, LegAnswer.getDefaultInstance());
+        session.runWhenApplied(() -> domainRounds.forEach(confirm));
+        if (child.isRegion) {
+            session.setPartialListener(pendingLabels -> domainRounds.stream()
+                    .filter(round -> round.update().newPaths.stream()
+                            .noneMatch(path -> path.route != null && pendingLabels.contains(path.route.label)))
+                    .forEach(confirm));
+        }
         return domainRounds;
     }
 
