@@ -74,7 +74,6 @@ class BystanderTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void hiddenLatencyOfOneDomainDivertsNoFlowFromItsRegion() {
         checkState(routesThroughRegion(0));
 
