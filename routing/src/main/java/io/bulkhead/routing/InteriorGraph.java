@@ -5,15 +5,18 @@ import static io.bulkhead.routing.BoundaryTopology.getArraySize;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.protocol.DisjointLegs;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * One domain's switches and links on primitive arrays. Immutable. Each count is one more than the highest number, so
@@ -141,6 +144,34 @@ public final class InteriorGraph {
     /** Returns the index of a shared SRLG, or -1 if it has no interior link here. */
     int findSrlgIndex(int sharedSrlg) {
         return sharedSrlgIndexes.get(sharedSrlg);
+    }
+
+    /** Returns whether two legs share no link, and nothing else that {@code rules} forbids. */
+    public boolean areDisjoint(Leg first, Leg second, DisjointLegs rules) {
+        BitSet sharedSwitches = collectSwitches(first);
+        sharedSwitches.and(collectSwitches(second));
+        rules.getEndpointsList().stream()
+                .map(this::findEndpointSwitch)
+                .filter(switchNumber -> switchNumber >= 0)
+                .forEach(sharedSwitches::clear);
+        for (int link : first.getLinks()) {
+            for (int other : second.getLinks()) {
+                if (link >> 1 == other >> 1
+                        || (rules.getSrlgDisjoint()
+                                && Arrays.stream(linkSrlgs[link >> 1])
+                                        .anyMatch(srlg -> Ints.contains(linkSrlgs[other >> 1], srlg)))) {
+                    return false;
+                }
+            }
+        }
+        return !rules.getNodeDisjoint() || sharedSwitches.isEmpty();
+    }
+
+    private BitSet collectSwitches(Leg leg) {
+        BitSet switches = new BitSet();
+        switches.set(leg.getStartSwitch());
+        Arrays.stream(leg.getLinks()).map(this::getToSwitch).forEach(switches::set);
+        return switches;
     }
 
     /** Returns the distinct shared SRLGs of the leg's links. */

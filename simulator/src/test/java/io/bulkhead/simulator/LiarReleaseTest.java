@@ -28,7 +28,6 @@ class LiarReleaseTest {
 
     /** The source confirms a leg to c for a route through b. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void wrongFirstLegIsRepaired() {
         ChainFixture fixture = new ChainFixture("200 a b e", "400 a c e");
         List<Integer> terminals = new ArrayList<>();
@@ -58,7 +57,6 @@ class LiarReleaseTest {
 
     /** Every path through b crosses both of its switches. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void legsThatShareASwitchAreFound() {
         ChainFixture fixture = new ChainFixture("200 a b e", "200 a b e", "100 b b");
         FlowSpec control = fixture.putFlow(createNodeDiverseFlow(fixture), 1_000);

@@ -28,17 +28,26 @@ final class LegInspector {
     InspectionReply createReply(Inspection inspection) {
         InspectionReply.Builder reply = InspectionReply.newBuilder().setRequestId(inspection.getRequestId());
         for (LegQuery query : inspection.getLegsList()) {
-            Leg leg = context.legs.findLeg(query.getFirstLegId() == 0 ? query.getLegId() : query.getFirstLegId());
+            Leg leg = findLeg(query);
             if (leg != null && query.getIsPinned()) {
                 context.holds.pinnedLegs.addLeg(leg);
             }
-            reply.addLegs(leg == null ? LegProperties.getDefaultInstance() : describeLeg(leg));
+            reply.addLegs(leg == null ? LegProperties.getDefaultInstance() : describeLeg(leg, query));
         }
         return reply.build();
     }
 
-    private LegProperties describeLeg(Leg leg) {
+    private @Nullable Leg findLeg(LegQuery query) {
+        return context.legs.findLeg(query.getFirstLegId() == 0 ? query.getLegId() : query.getFirstLegId());
+    }
+
+    private LegProperties describeLeg(Leg leg, LegQuery query) {
+        boolean missesRoute = query.hasExitPort() && query.getExitPort() != leg.getExitPort();
+        boolean overlapsPartner = query.getPartner().getLegsList().stream()
+                .map(this::findLeg)
+                .anyMatch(other -> other != null && !graph.areDisjoint(leg, other, query.getPartner()));
         LegProperties.Builder properties = LegProperties.newBuilder()
+                .setIsInvalid(missesRoute || overlapsPartner)
                 .setLatencyUs(leg.getLatencyUs())
                 .addAllSharedSrlgs(Ints.asList(graph.getSharedSrlgs(leg)));
         for (int link : leg.getLinks()) {

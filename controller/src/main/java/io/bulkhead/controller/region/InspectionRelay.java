@@ -1,5 +1,6 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.controller.parent.inspection.InspectedPart;
 import io.bulkhead.controller.parent.inspection.PathInspector;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Inspection;
@@ -31,7 +32,7 @@ final class InspectionRelay {
                     .filter(Objects::nonNull)
                     .forEach(pinnedLegs::addLeg);
             inspector.inspectInheritedLegs(
-                    inspection.getLegsList().stream().map(legs::resolveQuery).toList(), results -> {
+                    inspection.getLegsList().stream().map(this::resolveQuery).toList(), results -> {
                         if (isSessionOpen.getAsBoolean()) {
                             report.editBackground()
                                     .addInspectionRepliesBuilder()
@@ -40,6 +41,15 @@ final class InspectionRelay {
                         }
                     });
         }
+    }
+
+    private InspectedPart resolveQuery(LegQuery query) {
+        return new InspectedPart(
+                legs.resolveQuery(query),
+                query.getPartner().getLegsList().stream()
+                        .map(legs::resolveQuery)
+                        .toList(),
+                query.getPartner());
     }
 
     /** The parent's pass follows the region's, which finds out how much of each bottleneck the region's own paths take. */

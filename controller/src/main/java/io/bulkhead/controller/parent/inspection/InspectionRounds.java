@@ -50,7 +50,7 @@ final class InspectionRounds {
     }
 
     private record Round(
-            List<PathPart> parts,
+            List<InspectedPart> parts,
             Map<Integer, ChildQuery> queries,
             long startNs,
             Consumer<List<LegProperties>> onResult) {
@@ -73,9 +73,9 @@ final class InspectionRounds {
     }
 
     /** The results are parallel to {@code parts}. They omit the legs of a child that is absent or late, so they are lower bounds. */
-    void inspectParts(List<PathPart> parts, Consumer<List<LegProperties>> onResult) {
+    void inspectParts(List<InspectedPart> parts, Consumer<List<LegProperties>> onResult) {
         Round round = new Round(parts, new TreeMap<>(), parent.getTimeNs(), onResult);
-        for (PathPart part : parts) {
+        for (InspectedPart part : parts) {
             for (PathPart.Visit visit : part.listVisits(topology)) {
                 ChildQuery query = round.queries().computeIfAbsent(visit.domain(), unused -> new ChildQuery());
                 query.indexes.putIfAbsent(visit.leg(), query.indexes.size());
@@ -141,13 +141,14 @@ final class InspectionRounds {
                         .toList());
     }
 
-    private LegProperties joinLegs(Round round, PathPart part) {
-        LegProperties.Builder joined = LegProperties.newBuilder();
+    private LegProperties joinLegs(Round round, InspectedPart part) {
+        LegProperties.Builder joined = LegProperties.newBuilder().setIsInvalid(part.sharesBoundaryLink());
         IntSet srlgs = new IntAVLTreeSet();
         long latencyUs = 0;
         for (PathPart.Visit visit : part.listVisits(topology)) {
             LegProperties leg =
                     Objects.requireNonNull(round.queries().get(visit.domain())).getProperties(visit.leg());
+            joined.setIsInvalid(joined.getIsInvalid() || leg.getIsInvalid());
             latencyUs += Integer.toUnsignedLong(leg.getLatencyUs());
             if (visit.link() == PathPart.NO_LINK) {
                 int firstLegUs = topology.isRegion(visit.domain()) ? leg.getFirstLegLatencyUs() : leg.getLatencyUs();

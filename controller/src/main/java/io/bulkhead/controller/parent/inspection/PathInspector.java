@@ -3,7 +3,6 @@ package io.bulkhead.controller.parent.inspection;
 import com.google.common.collect.Lists;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
-import io.bulkhead.controller.parent.operations.PathPart;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
@@ -22,10 +21,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the paths that a child confirmed with a false latency, without an SRLG or without capacity. A child that has stopped
+ * Finds the paths that a child confirmed with a false latency, without an SRLG, without capacity, or with the wrong legs. A child that has stopped
  * lying cannot know which those are, so after each of its sessions opens, all paths through it are inspected.
  */
 public final class PathInspector {
@@ -115,7 +115,7 @@ public final class PathInspector {
     }
 
     /** Inspects the legs of a region's parent. The capacity of a bottleneck is what the region's own paths leave. */
-    public void inspectInheritedLegs(List<PathPart> parts, Consumer<List<LegProperties>> onResult) {
+    public void inspectInheritedLegs(List<InspectedPart> parts, Consumer<List<LegProperties>> onResult) {
         Long2LongMap ownLoadsKbps = new Long2LongOpenHashMap();
         rounds.inspectParts(
                 parts,
@@ -180,22 +180,35 @@ public final class PathInspector {
             }
         }
         current.openRoundCount++;
+        List<@Nullable Path> partners = new ArrayList<>(Lists.transform(paths, PathInspector::findPartner));
         rounds.inspectParts(
-                Lists.transform(
-                        paths,
-                        path -> new PathPart(
-                                path.getRecord(),
-                                path.direction.source.getNumber(),
-                                path.flow.getSpec().getPinned())),
-                results -> applyResults(current, paths, results));
+                IntStream.range(0, paths.size())
+                        .mapToObj(index -> InspectedPart.of(paths.get(index), partners.get(index)))
+                        .toList(),
+                results -> applyResults(current, paths, partners, results));
     }
 
-    private void applyResults(Pass current, List<Path> paths, List<LegProperties> results) {
+    /** Returns the active path for a standby. Paths of an earlier revision may have had other rules. */
+    private static @Nullable Path findPartner(Path path) {
+        Path active = path.direction.getPaths().get(0);
+        return active != path && active.isPlacedHere() && path.direction.getPathsRevision() == path.flow.getRevision()
+                ? active
+                : null;
+    }
+
+    private void applyResults(
+            Pass current, List<Path> paths, List<@Nullable Path> partners, List<LegProperties> results) {
         current.openRoundCount--;
         for (int index = 0; index < paths.size(); index++) {
             Path path = paths.get(index);
+            Path partner = partners.get(index);
             LegProperties actual = results.get(index);
             engine.validator.correctPath(path, actual);
+            if (actual.getIsInvalid() && partner != null && partner.getState() != PathState.LIVE) {
+                current.domains.stream().forEach(domain -> schedulePass(domain, ROUTINE_DELAY_NS));
+            } else if (actual.getIsInvalid() && path.getState() == PathState.LIVE) {
+                engine.validator.rejectPath(path);
+            }
             actual.getBottlenecksList().forEach(bottleneck -> current.loads.addPath(path, bottleneck));
         }
     }

@@ -54,6 +54,11 @@ public final class PathValidator {
         }
     }
 
+    /** One of the path's legs misses its route, or is not disjoint from the flow's other path. */
+    public void rejectPath(Path path) {
+        invalidatePath(path, Validity.NONCOMPLIANT);
+    }
+
     /** One of the path's links has no capacity for it. */
     public void evictPath(Path path) {
         invalidatePath(path, Validity.OVERBOOKED);
