@@ -229,6 +229,9 @@ final class RegionPlanner {
                 request.resolved,
                 context.network().addDrainedDomains(context.trust().getExcludedDomains()),
                 context.trust().getLastResorts());
+        if (request.reserve.getRequest().getAdmitsLastResorts()) {
+            request.negotiation.rankLastResorts(context.trust().rankLastResorts());
+        }
         request.negotiation.avoidLinks(request.confinement.avoidedLinks());
         queueSearch(request);
     }

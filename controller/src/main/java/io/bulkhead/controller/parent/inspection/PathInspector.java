@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.inspection;
 
-import com.google.common.collect.Lists;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
@@ -180,7 +179,8 @@ public final class PathInspector {
             }
         }
         current.openRoundCount++;
-        List<@Nullable Path> partners = new ArrayList<>(Lists.transform(paths, PathInspector::findPartner));
+        List<@Nullable Path> partners = new ArrayList<>();
+        paths.forEach(path -> partners.add(findPartner(path)));
         rounds.inspectParts(
                 IntStream.range(0, paths.size())
                         .mapToObj(index -> InspectedPart.of(paths.get(index), partners.get(index)))
