@@ -74,7 +74,6 @@ class RerouteBoundTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void regionReroutesAroundDomainThatDropsEverything() {
         checkState(measureMsAroundBlackhole(Map.of(), Behavior.BLACKHOLE) <= BOUND_MS);
 
@@ -82,7 +81,6 @@ class RerouteBoundTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void regionReroutesAroundDomainThatForwardsOnlyProbes() {
         checkState(measureMsAroundBlackhole(Map.of(), Behavior.SELECTIVE_BLACKHOLE) <= BOUND_MS);
 
