@@ -47,7 +47,8 @@ final class FakeParent implements Environment, LeaderLog {
 
     private final DrainSet drains = new DrainSet();
     private final DrainRevisions.Builder drainRevisions = DrainRevisions.newBuilder();
-    private final ParentInventory inventory;
+    private ParentInventory inventory;
+    private String silentRegion = "";
     private final Overview.Builder overview = Overview.newBuilder();
     private final AccessServices access;
     private final Map<String, FlowRecord> flows = new HashMap<>();
@@ -115,6 +116,14 @@ final class FakeParent implements Environment, LeaderLog {
         sendFeed();
     }
 
+    /** For later gateways, makes child {@code index} a region, whose reads of drains get no reply. */
+    synchronized void addSilentRegion(int index, String memberDomain) {
+        ParentInventory.Builder changed = inventory.toBuilder();
+        silentRegion =
+                changed.getDomainsBuilder(index).addMemberDomains(memberDomain).getId();
+        inventory = changed.build();
+    }
+
     synchronized void setOverloaded(boolean value) {
         isOverloaded = value;
     }
@@ -163,7 +172,9 @@ final class FakeParent implements Environment, LeaderLog {
             cursors.put(connection, message.getSubscribe().getAfterSequence());
         } else {
             LeaderMessage reply = access.executeRequest(message, this::executeRoutingRequest);
-            if (isReplying) {
+            boolean asksSilentRegion = message.getQuery().getGetDrainProgress().getFootprintsList().stream()
+                    .anyMatch(footprint -> footprint.getDomain().equals(silentRegion));
+            if (isReplying && !asksSilentRegion) {
                 connection.send(
                         reply.toBuilder().setRequestId(message.getRequestId()).build());
             }

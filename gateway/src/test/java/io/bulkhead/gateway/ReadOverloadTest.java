@@ -11,6 +11,7 @@ import java.io.InputStreamReader;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLSocket;
@@ -76,7 +77,7 @@ class ReadOverloadTest extends GatewayTestBase {
         cluster.send("PUT", "/v1/drains/link/west-core", "{}");
         List<Socket> connections = new ArrayList<>();
         for (int count = 0; count < 40; count++) {
-            connections.add(openConnection());
+            connections.add(openConnection(0));
         }
         cluster.parent.setPaused(true);
         List<BufferedReader> responses = new ArrayList<>();
@@ -92,8 +93,21 @@ class ReadOverloadTest extends GatewayTestBase {
         assertThat(cluster.parent.getDrainScanCount()).isLessThan(10);
     }
 
-    private Socket openConnection() throws IOException {
-        URI uri = URI.create(cluster.getUrl(0));
+    @Test
+    void silentRegionDelaysNoReadOfAnotherDrain() throws Exception {
+        cluster.parent.addSilentRegion(1, "member");
+        int index = cluster.startGateway(Clock.systemUTC(), TestCluster.TIMEOUT);
+        cluster.send("PUT", "/v1/drains/link/west-core", "{}");
+        sendRequest(openConnection(index), "/v1/drains/domain/member");
+        await().atMost(TestCluster.TIMEOUT).until(() -> cluster.parent.getDrainScanCount() == 1);
+
+        assertThat(sendRequest(openConnection(index), "/v1/drains/link/west-core")
+                        .readLine())
+                .isEqualTo(OK);
+    }
+
+    private Socket openConnection(int gatewayIndex) throws IOException {
+        URI uri = URI.create(cluster.getUrl(gatewayIndex));
         SSLSocket socket =
                 (SSLSocket) cluster.createSslContext().getSocketFactory().createSocket();
         sockets.add(socket);
@@ -104,7 +118,7 @@ class ReadOverloadTest extends GatewayTestBase {
     }
 
     private BufferedReader sendRequest(String path) throws IOException {
-        return sendRequest(openConnection(), path);
+        return sendRequest(openConnection(0), path);
     }
 
     private static BufferedReader sendRequest(Socket socket, String path) throws IOException {

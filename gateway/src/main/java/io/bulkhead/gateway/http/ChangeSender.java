@@ -1,18 +1,23 @@
 package io.bulkhead.gateway.http;
 
+import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.gateway.parent.ScanQueue;
 import io.bulkhead.protocol.AuditItem;
 import io.bulkhead.protocol.Caller;
+import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
 import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.Scope;
 import io.bulkhead.protocol.Submit;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 
@@ -20,11 +25,14 @@ import java.util.UUID;
 public final class ChangeSender {
     private final ParentLink parent;
     private final BatchWindow window;
-    private final ScanQueue flowScans;
+    private final Vertx vertx;
+
+    /** By the regions that the parent asks too, since a scan keeps its slot while it waits for a silent one. */
+    private final Map<List<String>, ScanQueue> flowScans = new HashMap<>();
 
     public ChangeSender(Vertx vertx, ParentLink parent) {
         window = new BatchWindow(vertx);
-        flowScans = new ScanQueue(vertx, parent, 1);
+        this.vertx = vertx;
         this.parent = parent;
     }
 
@@ -68,9 +76,26 @@ public final class ChangeSender {
     public Future<OperationReply> sendQuery(OperationQuery.Builder query) {
         GatewayMessage.Builder message = GatewayMessage.newBuilder().setQuery(query);
         boolean scansFlows = query.hasGetDrainProgress() || query.hasListContingencies();
-        return (scansFlows ? flowScans.sendRequest(message) : parent.sendRequest(message))
+        return (scansFlows
+                        ? getScanQueue(query.getGetDrainProgress()).sendRequest(message)
+                        : parent.sendRequest(message))
                 .map(ChangeSender::requireAcceptance)
                 .map(LeaderMessage::getOperationReply);
+    }
+
+    private ScanQueue getScanQueue(Scope scope) {
+        InventoryIndex inventory = parent.getInventory();
+        List<String> regionIds = inventory.listRegionIds();
+        Element element = scope.getElement();
+        String domainId = scope.getFootprintsCount() > 0
+                ? scope.getFootprints(0).getDomain()
+                : element.getKind() == Element.Kind.DOMAIN ? element.getId() : "";
+        List<String> askedIds = element.getKind() == Element.Kind.SRLG
+                ? regionIds
+                : regionIds.stream()
+                        .filter(id -> id.equals(domainId) || id.equals(inventory.findRegionId(domainId)))
+                        .toList();
+        return flowScans.computeIfAbsent(askedIds, unused -> new ScanQueue(vertx, parent, 1));
     }
 
     public static AuditItem createAuditItem(String action, String subject, String detail) {
