@@ -1,18 +1,27 @@
-# `deleted` can show while a switch still has the flow
+# `deleted` showed while a switch still had the flow
 
 **Found by** the simulator's seeds. Three causes were suspected.
 
 | Case | Result |
 | --- | --- |
 | A region with lost disks confirms an unknown flow | Not reproduced in 12 scripted variants: a survey lists every switch that is not ready, and the parent ignores confirmations for its endpoints. `EarlyDeleteTest` keeps five. |
-| A lying region confirms a removal | No fix is possible: only the region can see its switches. |
-| A fenced switch forwards through its own boundary port | **Open.** |
+| A lying region confirms a removal | No fix is possible: only the region can see its switches. `lyingRegionCannotConfirmARemovalThatItOmits` is expected to fail. |
+| A fenced switch forwards through its own boundary port | Fixed. |
 
-**The open case.** An ingress switch has lost its control connection and all its interior links, so it is taken for dead, and its deletes are confirmed. If the flow leaves by
-that switch's own boundary port, that needs the route to have failed. If the next domain then stops before it has removed its hop, and the link returns, the deleted flow
-is delivered until either comes back.
+**Cause.** A switch without a control connection and interior links is taken for dead and fenced, and that confirmed its deletes. A fence does not block the switch's own
+boundary ports. If the next domain stopped before it had removed its hop, the deleted flow was delivered.
 
-**Options, judged by reading and not built.** Waiting for the switch keeps the deletes of a really dead one pending for ever, and a pending flow keeps `network apply` from removing that switch.
-It needs that removal to complete such deletes first. Waiting for the next domain would let any transit domain keep another's deletes pending.
+**Fix.** Only the ingress switch confirms a removal. The fence frees the flow's capacity by a message of its own, `fenced_flows`.
 
-**Test.** `EarlyDeleteTest.fencedSwitchDeliversNoDeletedFlowThroughItsOwnBoundaryPort` and `lyingRegionCannotConfirmARemovalThatItOmits`, both expected to fail.
+- A dead switch may never return, so a delete without paths does not keep `network apply` from removing its endpoint, and that removal completes it.
+- A Hello lists the pending removals. Otherwise the parent took them for flows that a new leader had lost, and kept their bandwidth free on every link of the domain.
+
+**Rejected.** Waiting for the next domain's removal of its hop, which would let a transit domain keep another's deletes pending, and proves nothing while its own switch is disconnected.
+
+**Cost.** The delete of a flow whose ingress switch is dead stays `pending` until that switch returns or is removed, and counts against the flow limit until then.
+So does a later delete of the same ID. Two new fields in the children's messages.
+
+**Checker.** It no longer excuses a deleted flow's entry on a fenced switch. It now accepts a pending delete at quiescence while an ingress switch has no power.
+
+**Tests.** `EarlyDeleteTest.fencedSwitchDeliversNoDeletedFlowThroughItsOwnBoundaryPort` and `fenceFreesTheCapacityOfAPendingDelete`;
+`NetworkChangeTest.removalOfADeadSwitchCompletesTheDeletesOfItsFlows`.

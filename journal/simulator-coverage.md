@@ -32,7 +32,6 @@ or when most children are dead. A late report then counted as current, and healt
 - *Only the time since the repair decides whether a path may be shut.* A parent decided on a current report and was then cut off for 2 s,
   with the command in its socket. No design can recall that, so the clock stops while the way to the switch has a fault.
 - *An outage ends when the switch has power.* It ends when the switch has its rules again, which took 1.5 s more in one seed.
-- *`deleted` means that the entry is gone.* A switch that is cut off keeps it, and its neighbours have confirmed that they drop its packets.
 - *Health is `ok` 30 s after the last fault.* Proving that a 1% loss has ended takes 512 packets, and a simulated flow sends 10 a second.
 
 ## A late loss of signal from a switch
@@ -69,7 +68,7 @@ twelve seeds at once showed that in a minute: each list had a refused bidirectio
 | Load at quiescence | Stricter: a refused flow counts with the bandwidth in its record | With a lower bound, a round ended before a liar's overload was repaired. A child's own path keeps the bound, since its record has the latest request's bandwidth. Counting those failed 0.3% of seeds falsely. |
 | Who may shut a path | Wider: any domain, while its ingress may | A failed route's hops stay until the ingress has answered each commit that names it. |
 | When an outage was reported | Wider: also while the ingress switch has no power | The path had no entry then, so its outage was not recorded. |
-| `deleted` | Wider: packets may be dropped as they enter the next domain | Only that domain can close a fenced switch's boundary port. |
+| `deleted` | Wider: packets may be dropped as they enter the next domain | Only that domain can close a fenced switch's boundary port. This hid [a bug](bug-early-deleted.md), and is gone. |
 
 ## Open failures
 
@@ -93,6 +92,5 @@ Earlier sweeps found these faults, for which we made no fix:
 | --- | --- |
 | `--parent liar` 319 at 2cb5f3f7 | `QuorumClient` opens a session with two replicas, one of them the liar. The other two connect after the `Welcome`, and outputs are never sent again, so the session stalls until its 5 s timeout. It could end as soon as two replicas' outputs have a gap. |
 | 21143704 at a5e875f4, and five others | A region with lost disks confirms the removal of an unknown flow, which a domain still has pending for a disconnected switch. The survey would have to list pending removals. |
-| 21085932 | A deletion relies on a fenced switch's own boundary port before the next domain has removed its hop. |
 | 11157785 | A liar's wrong first leg goes undetected after its release, and the flow stays `installed`. |
 | 11211976 | A flow uses a `route_flap` liar twice, when honest domains are last resorts too. |

@@ -42,6 +42,33 @@ class EarlyDeleteTest {
         assertThat(fixture.isForwarding(flow)).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, ''", "false, a", "false, parent", "true, ''", "true, a", "true, west", "true, parent"})
+    void fenceFreesTheCapacityOfAPendingDelete(boolean hasRegion, String failedGroup) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, hasRegion ? Map.of("a", "west", "b", "west") : Map.of(), "200/100 a b c");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "c"), 2_000);
+        Host ingress = fixture.fabric.getEndpointSwitch(flow.getSource()).getHost();
+        ingress.setIsolated(true);
+        fixture.deleteFlow(flow, 8_000);
+        FlowSpec next = fixture.putFlow(fixture.createFlow("a", "c").setSource(getEndpointId("a", 1)), 2_000);
+        assertThat(fixture.getRecord(next).getState()).isEqualTo(FlowState.REFUSED);
+
+        if (!failedGroup.isEmpty()) {
+            fixture.cluster.getGroup(failedGroup).injectFault(Group.Fault.KILL, 3 * SECOND_NS, true);
+        }
+        fixture.cutLink("a");
+        fixture.runForMs(30_000);
+        assertThat(fixture.getRecord(next).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.PENDING);
+        assertThat(fixture.getRecord(flow).getPathsList()).isEmpty();
+        assertThat(fixture.cluster.getGroup("a").collectMetrics()).containsEntry("bulkhead_domain_reserved_kbps", 0.0);
+
+        ingress.setIsolated(false);
+        fixture.runForMs(10_000);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.DELETED);
+    }
+
     /** Only the region can see its switches. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
@@ -62,7 +89,6 @@ class EarlyDeleteTest {
 
     /** A fence blocks only interior links, and the next domain fails before it has removed its hop. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void fencedSwitchDeliversNoDeletedFlowThroughItsOwnBoundaryPort() {
         ChainFixture fixture = new ChainFixture("200 a b");
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "b").setSource(getEndpointId("a", 1)), 2_000);

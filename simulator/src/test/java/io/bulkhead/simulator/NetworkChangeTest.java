@@ -8,7 +8,10 @@ import static io.bulkhead.simulator.TestNetworks.createFlow;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.InventoryUsage;
 import io.bulkhead.controller.Settings;
+import io.bulkhead.controller.domain.DomainUsage;
+import io.bulkhead.controller.parent.ParentUsage;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.FlowSpec;
@@ -23,6 +26,7 @@ import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.protocol.TrustState;
+import io.bulkhead.replication.StoreContents;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.cluster.ParentMode;
@@ -165,6 +169,40 @@ class NetworkChangeTest {
         fixture.putFlow(FLOW, 1_000);
 
         assertThat(fixture.deliversPacket(FLOW)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removalOfADeadSwitchCompletesTheDeletesOfItsFlows(boolean isDeleteFirst) {
+        startNetwork();
+        FlowSpec flow = FLOW.toBuilder()
+                .setSource(NetworkBuilder.getEndpointId("a", SPARE_ENDPOINT))
+                .build();
+        fixture.installFlow(flow);
+        SwitchNode spare =
+                fixture.simulation.fabric().getSwitch(source.get(SPARE_SWITCH).id());
+        spare.getHost().setIsolated(isDeleteFirst);
+        fixture.simulation.fabric().setSwitchDown(spare, !isDeleteFirst, 0);
+        fixture.runForMs(5_000);
+        fixture.simulation.getOperator().deleteFlow(flow.getId());
+        fixture.runForMs(5_000);
+        fixture.simulation.fabric().setSwitchDown(spare, true, 0);
+        fixture.runForMs(10_000);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.PENDING);
+
+        changeParent(parent -> {
+            InventoryUsage usage = ParentUsage.read(parent.build(), copyStore(PARENT_GROUP));
+            assertThat(usage.endpoints().get(SPARE_ENDPOINT)).isFalse();
+            parent.removeEndpoints(SPARE_ENDPOINT);
+        });
+        changeDomain("a", domain -> {
+            InventoryUsage usage = DomainUsage.read(domain.build(), copyStore("a"));
+            assertThat(usage.switches().get(SPARE_SWITCH)).isFalse();
+            removeSpareSwitch(domain);
+        });
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.DELETED);
+        assertAllHealthy();
     }
 
     /** Release 0.3.0 recorded no next numbers, so the first element after an upgrade can get a removed one's. */
@@ -323,6 +361,10 @@ class NetworkChangeTest {
     private void changeDomain(String domainId, Consumer<DomainInventory.Builder> edit) {
         fixture.simulation.cluster().changeDomainInventory(domainId, edit);
         replaceLeader(domainId);
+    }
+
+    private StoreContents copyStore(String groupId) {
+        return fixture.simulation.cluster().getGroup(groupId).copyStore();
     }
 
     private void replaceLeader(String groupId) {

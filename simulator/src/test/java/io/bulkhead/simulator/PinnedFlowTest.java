@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -79,6 +80,23 @@ class PinnedFlowTest {
         scheduler.runFor(5 * SECOND_NS);
 
         assertRestored(simulation, flows, seed % 4 == 0);
+    }
+
+    @Test
+    void flowCanBePinnedWhileItsPathIsInspected() {
+        ChainFixture fixture = new ChainFixture("200 a b e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        AtomicBoolean isInspected = new AtomicBoolean();
+        fixture.liar.getScript("b").commandFilter = commands -> {
+            isInspected.compareAndSet(false, commands.getInspectionsCount() > 0);
+            return commands.toBuilder().clearInspections().build();
+        };
+        fixture.cluster.getGroup("b").closeConnections();
+        assertThat(fixture.measureMsUntil(isInspected::get)).isLessThan(10_000);
+
+        fixture.putFlow(flow.toBuilder().setPinned(true), 5_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
     }
 
     @Test

@@ -47,7 +47,7 @@ final class IngressTable {
 
     private final StatusReporter statuses;
     private final PathResources resources;
-    private final RemovalTable removals;
+    final RemovalTable removals;
     private final Consumer<IngressFlow> changeListener;
     private final Long2ObjectMap<IngressFlow> flows = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<Long2ObjectMap<IngressFlow>> flowsBySwitch = new Int2ObjectOpenHashMap<>();

@@ -159,6 +159,7 @@ final class ParentClient implements Uplink.Child {
         flows.getFlows().stream()
                 .filter(IngressFlow::hasProvisionalKey)
                 .forEach(flow -> hello.addAdoptedFlows(flow.request));
+        flows.removals.addPendingRemovals(hello);
         processor.unreadSwitches.describeSwitches(hello);
         Report.Builder report = hello.getReportBuilder();
         context.neighbours.addPortStatuses(report, true, nowNs);

@@ -2,14 +2,17 @@ package io.bulkhead.controller.domain;
 
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REMOVALS;
 
+import io.bulkhead.protocol.Hello;
 import io.bulkhead.replication.StoreContents;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The removed flows that their ingress switch may still forward. The parent keeps such a flow's capacity reserved, so
+ * The removed flows that their ingress switch may still forward. The parent keeps such a flow's delete pending, so
  * the next leader must know of them too.
  */
 final class RemovalTable {
@@ -18,6 +21,9 @@ final class RemovalTable {
     private final NetworkState network;
     private final PathResources resources;
     private final Long2ObjectMap<StoredRemoval> pendingRemovals = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** Of the pending removals whose capacity is free. */
+    private final LongSet fencedKeys = new LongOpenHashSet();
 
     RemovalTable(DomainContext context, PathResources resources) {
         network = context.interior.network;
@@ -52,6 +58,7 @@ final class RemovalTable {
         for (StoredRemoval removal : List.copyOf(pendingRemovals.values())) {
             if (removal.getIngressSwitch() == switchNumber) {
                 pendingRemovals.remove(removal.getFlowKey());
+                fencedKeys.remove(removal.getFlowKey());
                 pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REMOVALS, removal.getFlowKey(), null));
             }
         }
@@ -59,14 +66,18 @@ final class RemovalTable {
 
     private void awaitSwitch(StoredRemoval removal) {
         pendingRemovals.put(removal.getFlowKey(), removal);
-        boolean requiresReady = PathResources.needsNoInteriorLink(removal.getRetiringPathsList());
-        Runnable awaitFence =
-                () -> network.runWhenSettled(removal.getIngressSwitch(), requiresReady, () -> confirmRemoval(removal));
+        fencedKeys.remove(removal.getFlowKey());
+        int ingressSwitch = removal.getIngressSwitch();
         pipeline.onConfirmed(() -> {
-            if (removal.hasDestinationSwitch() && !network.isSwitchReady(removal.getIngressSwitch())) {
+            // A fence does not block the switch's own boundary ports, so only the switch can confirm.
+            network.runWhenSettled(ingressSwitch, true, () -> confirmRemoval(removal));
+            if (!isPending(removal) || PathResources.needsNoInteriorLink(removal.getRetiringPathsList())) {
+                return;
+            }
+            Runnable awaitFence = () -> network.runWhenSettled(ingressSwitch, false, () -> confirmFence(removal));
+            if (removal.hasDestinationSwitch()) {
                 // No fence lies between two switches that are cut off together.
                 network.runWhenSettled(removal.getDestinationSwitch(), true, awaitFence);
-                network.runWhenSettled(removal.getIngressSwitch(), true, () -> confirmRemoval(removal));
             } else {
                 awaitFence.run();
             }
@@ -74,19 +85,45 @@ final class RemovalTable {
     }
 
     @SuppressWarnings("ReferenceEquality") // A repeated removal may be equal, but has its own confirmation.
+    private boolean isPending(StoredRemoval removal) {
+        return pendingRemovals.get(removal.getFlowKey()) == removal;
+    }
+
     private void confirmRemoval(StoredRemoval removal) {
         long flowKey = removal.getFlowKey();
-        if (pendingRemovals.get(flowKey) == removal) {
+        if (isPending(removal)) {
             pendingRemovals.remove(flowKey);
+            fencedKeys.remove(flowKey);
             pipeline.defer(() -> pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REMOVALS, flowKey, null)));
             reports.addRemovedFlow(flowKey);
         }
     }
 
-    /** Confirms the removal of a flow that is in no table, unless its confirmation is still to come. */
+    /** The record loses its paths, which would keep a change of the network from removing the switch. */
+    private void confirmFence(StoredRemoval removal) {
+        long flowKey = removal.getFlowKey();
+        if (isPending(removal) && !network.isSwitchReady(removal.getIngressSwitch())) {
+            fencedKeys.add(flowKey);
+            StoredRemoval fenced = removal.toBuilder().clearRetiringPaths().build();
+            pipeline.defer(() -> {
+                if (isPending(removal)) {
+                    pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REMOVALS, flowKey, fenced));
+                }
+            });
+            reports.addFencedFlow(flowKey);
+        }
+    }
+
+    void addPendingRemovals(Hello.Builder hello) {
+        hello.addAllPendingRemovals(pendingRemovals.keySet());
+    }
+
+    /** Answers the removal of a flow that is in no table, unless its confirmation is still to come. */
     void confirmAbsentFlow(long flowKey) {
         if (!pendingRemovals.containsKey(flowKey)) {
             pipeline.onConfirmed(() -> reports.addRemovedFlow(flowKey));
+        } else if (fencedKeys.contains(flowKey)) {
+            pipeline.onConfirmed(() -> reports.addFencedFlow(flowKey));
         }
     }
 }

@@ -29,6 +29,7 @@ final class ReportBuffer {
     private final List<BrokenPath> brokenPaths = new ArrayList<>();
     private final IntArrayList unusableRoutes = new IntArrayList();
     private final LongArrayList removedFlows = new LongArrayList();
+    private final LongArrayList fencedFlows = new LongArrayList();
     private final LongArrayList probeNonces = new LongArrayList();
     private final LongArrayList probeTimesNs = new LongArrayList();
     private final List<ProbeCommitment> commitments = new ArrayList<>();
@@ -93,6 +94,10 @@ final class ReportBuffer {
         removedFlows.add(flowKey);
     }
 
+    void addFencedFlow(long flowKey) {
+        fencedFlows.add(flowKey);
+    }
+
     void addUnusableRoute(int routeLabel) {
         unusableRoutes.add(routeLabel);
     }
@@ -127,6 +132,7 @@ final class ReportBuffer {
         return !(replies.isEmpty()
                 && brokenPaths.isEmpty()
                 && removedFlows.isEmpty()
+                && fencedFlows.isEmpty()
                 && unusableRoutes.isEmpty()
                 && failedRoutes.isEmpty()
                 && unconfirmedRoutes.isEmpty()
@@ -158,6 +164,7 @@ final class ReportBuffer {
         counters.addTo(report);
         unusableRoutes.forEach(report::addUnusableRoutes);
         removedFlows.forEach(report::addRemovedFlows);
+        fencedFlows.forEach(report::addFencedFlows);
         probeNonces.forEach(report::addReceivedProbes);
         probeTimesNs.forEach(report::addProbeTimesNs);
         failedRoutes.forEach(report::addFailedRoutes);
@@ -173,6 +180,7 @@ final class ReportBuffer {
         brokenPaths.clear();
         inspectionReplies.clear();
         removedFlows.clear();
+        fencedFlows.clear();
         unusableRoutes.clear();
         probeNonces.clear();
         commitments.clear();

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent;
 
 import io.bulkhead.controller.RecordCleaner;
+import io.bulkhead.controller.parent.state.FlowRecords;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowState;
@@ -65,6 +66,9 @@ public final class ParentCleanup {
         if (source == null || destination == null) {
             if (flow.getState() == FlowState.DELETED) {
                 return cleanPaths(flow, this::hasLinks).build();
+            }
+            if (ParentUsage.isDeleteWithoutPaths(flow)) {
+                return flow.getSuperseded() ? null : FlowRecords.completeDelete(flow);
             }
             LOG.warn(
                     "Dropping flow {}, since one of its endpoints has left the network",

@@ -25,7 +25,7 @@ public final class ParentUsage {
         InventoryUsage usage = new InventoryUsage();
         for (ByteString value : store.getTable(LogBatch.FLOW_TABLE).values()) {
             FlowRecord record = LogBatch.parseValue(FlowRecord.parser(), value);
-            if (record.getState() != FlowState.DELETED) {
+            if (record.getState() != FlowState.DELETED && !isDeleteWithoutPaths(record)) {
                 addEndpoint(usage, topology.getEndpoint(record.getSpec().getSource()));
                 EndpointEntry destination =
                         topology.findEndpoint(record.getSpec().getDestination());
@@ -46,6 +46,15 @@ public final class ParentUsage {
         }
         addActivatedEntries(usage, topology, store);
         return usage;
+    }
+
+    /** Such a delete waits for its ingress switch, which may never return. The removal of an endpoint completes it. */
+    static boolean isDeleteWithoutPaths(FlowRecord flow) {
+        return flow.getDeleteRequested() && !hasPaths(flow) && !hasPaths(flow.getReverse());
+    }
+
+    private static boolean hasPaths(FlowRecord direction) {
+        return direction.getPathsCount() + direction.getOfferedPathsCount() + direction.getBrokenPathsCount() > 0;
     }
 
     /** An ingress may use these paths before its flow's record has them. */

@@ -114,6 +114,12 @@ public final class ReportHandler {
                 engine.onRemovalConfirmed(flow);
             }
         }
+        for (int index = 0; index < report.getFencedFlowsCount(); index++) {
+            Flow flow = flows.findByKey(report.getFencedFlows(index));
+            if (flow != null && flow.source.getDomain() == child.number) {
+                engine.onIngressFenced(flow);
+            }
+        }
         for (int index = 0; index < report.getReceivedProbesCount(); index++) {
             engine.onProbeReceived(child.number, report.getReceivedProbes(index));
             if (index < report.getProbeTimesNsCount()) {

@@ -197,6 +197,9 @@ final class InheritedFlows implements RouteTable.Listener {
                 changedFlows.add(flow);
             } else if (flow.getState() == FlowState.DELETED) {
                 report.editAwaited().addRemovedFlows(flow.key);
+            } else if (inherited.needsFenceReport) {
+                inherited.needsFenceReport = false;
+                report.editAwaited().addFencedFlows(flow.key);
             } else if (isSettled(flow)) {
                 reportStatus(flow);
             }

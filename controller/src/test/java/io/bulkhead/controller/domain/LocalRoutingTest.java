@@ -92,9 +92,14 @@ class LocalRoutingTest {
         domain.settle();
 
         domain.apply(Commands.newBuilder().addRemovedFlows(KEY));
-        assertThat(domain.collect(Report::getRemovedFlowsList)).isEmpty();
+        assertThat(domain.collect(Report::getFencedFlowsList)).isEmpty();
 
         listener.onSwitchReady(DomainFixture.LAST_SWITCH);
+        domain.settle();
+        assertThat(domain.collect(Report::getFencedFlowsList)).containsExactly(KEY);
+        assertThat(domain.collect(Report::getRemovedFlowsList)).isEmpty();
+
+        listener.onSwitchReady(0);
         domain.settle();
         assertThat(domain.collect(Report::getRemovedFlowsList)).containsExactly(KEY);
     }

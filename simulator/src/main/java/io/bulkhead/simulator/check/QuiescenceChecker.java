@@ -188,12 +188,21 @@ public final class QuiescenceChecker {
         FlowSpec spec = history.getLatestSpec();
         FlowRecord record = operator.findRecord(history.flowId);
         return spec == null
-                ? record == null || record.getState() == FlowState.DELETED
+                ? record == null
+                        || record.getState() == FlowState.DELETED
+                        || (record.getDeleteRequested() && history.hasSpec(this::hasPoweredOffIngress))
                 : record != null
                         && record.getSpec().equals(spec)
                         && record.getRevision() == history.getLatestRevision()
                         && (record.getState() == FlowState.INSTALLED || record.hasRefusal())
                         && record.getState() != FlowState.PENDING;
+    }
+
+    /** No controller can tell such a switch from one that is cut off, and still has its entries. */
+    private boolean hasPoweredOffIngress(FlowSpec spec) {
+        return fabric.getEndpointSwitch(spec.getSource()).isDown()
+                || (spec.getBidirectional()
+                        && fabric.getEndpointSwitch(spec.getDestination()).isDown());
     }
 
     private void checkRequests() {

@@ -66,7 +66,6 @@ final class StatusChecker {
             for (FlowMonitor monitor : checker.getMonitors()) {
                 if (monitor.history.equals(history)
                         && monitor.active != null
-                        && !isFenced(monitor.active)
                         && !history.hasPutAfter(record.getRevision(), monitor.key)) {
                     throw createViolation(record, "the tables still have " + monitor.active);
                 }
@@ -79,14 +78,6 @@ final class StatusChecker {
                 || (isInstalled && !directions.stream().allMatch(FlowMonitor::hasSeenPath))) {
             throw createViolation(record, "no switch has had these paths");
         }
-    }
-
-    /** A switch that is cut off may keep its entry, if its packets are dropped in its domain or as they enter the next. */
-    private static boolean isFenced(Walk walk) {
-        return !walk.isComplete()
-                && walk.wires().stream()
-                        .allMatch(wire ->
-                                wire.from().getDomain().equals(walk.ingress().getDomain()));
     }
 
     /** A record does not stay behind the switches while the parent can publish. {@code durationNs} has passed since the last call. */

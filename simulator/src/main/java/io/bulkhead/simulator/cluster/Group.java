@@ -143,6 +143,10 @@ public final class Group {
         store.clearTable(table);
     }
 
+    public StoreContents copyStore() {
+        return store.copyContents();
+    }
+
     public void saveBackup() {
         backup = store.copyDisk();
     }

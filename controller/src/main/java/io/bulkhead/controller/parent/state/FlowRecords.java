@@ -73,6 +73,16 @@ public final class FlowRecords {
                 .toList();
     }
 
+    /** Returns {@code record} as deleted. It has no time, so the controller that restores it publishes it. */
+    public static FlowRecord completeDelete(FlowRecord record) {
+        return record.toBuilder()
+                .setState(FlowState.DELETED)
+                .clearHealth()
+                .clearRefusal()
+                .clearChangedAtMs()
+                .build();
+    }
+
     static Flow restoreFlow(FlowRecord record, BoundaryTopology topology, PathEditor paths, long nowNs) {
         FlowSpec spec = record.getSpec();
         Flow flow = record.hasInheritance()

@@ -34,6 +34,9 @@ public final class InheritedFlow {
     /** The parent has recognized a child's entry as this flow's, and not that of another with the same match. */
     public boolean ownsAdoptedEntry;
 
+    /** The parent has yet to hear that the ingress switch of this deleted flow is fenced. */
+    public boolean needsFenceReport;
+
     public boolean needsReview;
 
     private InheritedFlow(int depth, Inheritance record) {

@@ -35,6 +35,9 @@ public final class RequestEditor {
         flows.groups.updateMembership(flow);
         if (flow.state == FlowState.DELETED) {
             tombstones.add(flow);
+            if (flow.changedAtMs == 0) {
+                log.publishFlow(flow);
+            }
         }
         return flow;
     }

@@ -31,6 +31,7 @@ final class DomainRecovery {
     private final Hello hello;
     private final Set<Integer> unreadPorts;
     private final Set<Integer> unreadEndpoints;
+    private final Set<Long> pendingRemovals;
     private long unreadKbps;
 
     DomainRecovery(EngineContext context, Child child, Session session, Hello hello) {
@@ -40,6 +41,7 @@ final class DomainRecovery {
         this.hello = hello;
         unreadPorts = new HashSet<>(hello.getUnreadPortsList());
         unreadEndpoints = new HashSet<>(hello.getUnreadEndpointsList());
+        pendingRemovals = new HashSet<>(hello.getPendingRemovalsList());
     }
 
     /** Returns the Hello's statuses. That of an assigned flow has its real key, and is unconfirmed until the domain answers. */
@@ -126,6 +128,7 @@ final class DomainRecovery {
         boolean isUnread = unreadEndpoints.contains(direction.source.getNumber())
                 && (status == null ? 0 : status.getEpoch()) < direction.getEpoch()
                 && !direction.isRemoved()
+                && !(direction.isDeleteRequested() && pendingRemovals.contains(direction.key))
                 && (direction.isDelegated()
                         || direction.getPathsRevision() != 0
                         || !direction.copyHeldPaths().isEmpty());

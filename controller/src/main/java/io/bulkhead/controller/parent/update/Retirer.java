@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.update;
 
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.controller.parent.state.InheritedFlow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathEditor;
 import io.bulkhead.controller.parent.state.PathState;
@@ -31,13 +32,34 @@ final class Retirer {
     }
 
     void onRemovalConfirmed(Flow direction) {
-        if (direction.isDeleteRequested()
-                && !FlowTask.of(direction).isIngressUnread
-                && !direction.isRemoved()
-                && direction.owner.getState() != FlowState.DELETED) {
+        if (isAwaitingRemoval(direction)) {
             paths.confirmRemoval(direction);
             completeDelete(direction.owner);
         }
+    }
+
+    /** Frees the capacity of a flow whose delete stays pending. */
+    void onIngressFenced(Flow direction) {
+        if (!isAwaitingRemoval(direction)) {
+            return;
+        }
+        if (direction.copyHeldPaths().stream()
+                .anyMatch(path -> path.getState() != PathState.DRAINING && path.getState() != PathState.PREPARING)) {
+            paths.drainAllPaths(direction);
+            context.log.publishFlow(direction.owner);
+        }
+        InheritedFlow inherited = direction.getInherited();
+        if (inherited != null) {
+            inherited.needsFenceReport = true;
+            context.log.notifyListeners(direction);
+        }
+    }
+
+    private static boolean isAwaitingRemoval(Flow direction) {
+        return direction.isDeleteRequested()
+                && !FlowTask.of(direction).isIngressUnread
+                && !direction.isRemoved()
+                && direction.owner.getState() != FlowState.DELETED;
     }
 
     /** A flow is deleted once no switch forwards it, nor an earlier flow with its ID. */

@@ -113,6 +113,10 @@ public final class UpdateEngine {
         retirer.onRemovalConfirmed(direction);
     }
 
+    public void onIngressFenced(Flow direction) {
+        retirer.onIngressFenced(direction);
+    }
+
     /** Replaces what {@code domain} has found about {@code direction}. Only the domains of its endpoints count. */
     public void reportHealth(Flow direction, int domain, @Nullable FlowHealth finding) {
         health.setFinding(direction, domain, finding);
