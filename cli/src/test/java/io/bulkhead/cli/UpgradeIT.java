@@ -22,6 +22,7 @@ import io.bulkhead.transport.PortAllocator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,8 +79,14 @@ final class UpgradeIT {
         }
         assertThat(JsonFiles.readLines(root.resolve("packets.jsonl"), packet -> packet.getString("outcome")))
                 .containsOnly("delivered");
-        assertThat(JsonFiles.readLines(root.resolve("paths.jsonl"), path -> path.getString("id")))
-                .containsExactlyInAnyOrderElementsOf(installedIds);
+        List<String> expectedDirections = new ArrayList<>(installedIds);
+        installedFlows.stream()
+                .filter(FlowSpec::getBidirectional)
+                .forEach(flow -> expectedDirections.add(flow.getId() + " reverse"));
+        assertThat(JsonFiles.readLines(
+                        root.resolve("paths.jsonl"),
+                        path -> path.getString("id") + (path.has("reverse") ? " reverse" : "")))
+                .containsExactlyInAnyOrderElementsOf(expectedDirections);
     }
 
     private static void restoreBackups(PreviousRelease release, TestDeployment servers) throws IOException {
