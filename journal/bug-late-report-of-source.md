@@ -13,4 +13,4 @@ deposed in between, and the next one kept the path.
 
 **Cost.** One more round trip before a route is removed after a late report.
 
-**Test.** `UnloggedFailureTest.lateReportOfASourceShutsNoWorkingPath`. The seed itself draws other faults since other changes.
+**Test.** `UnloggedFailureTest.lateReportOfASourceShutsNoWorkingPath`, and `lateReportOfASourceThatHasRemovedThePathStartsARepair` for the failed attempt. The seed itself draws other faults since other changes.

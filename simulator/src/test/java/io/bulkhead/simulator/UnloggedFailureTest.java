@@ -18,6 +18,7 @@ import io.bulkhead.simulator.cluster.Group.Fault;
 import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -64,6 +65,22 @@ class UnloggedFailureTest {
         simulation.quiescence().waitUntilResolved();
 
         assertThat(simulation.getOperator().findState(flow.getId())).isEqualTo(FlowState.INSTALLED);
+    }
+
+    /** The source gives the route up on its neighbour's word, and has forgotten it when the parent asks again. */
+    @Test
+    void lateReportOfASourceThatHasRemovedThePathStartsARepair() {
+        ChainFixture fixture = new ChainFixture("200 a b c e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Fault.PAUSE, 2_200 * MILLISECOND_NS, true);
+        fixture.runForMs(100);
+
+        fixture.cutLink("b");
+        fixture.runForMs(20);
+        fixture.repairLink("b");
+        fixture.runForMs(5_000);
+
+        assertThat(fixture.isForwarding(flow)).isTrue();
     }
 
     private static void cutAndCrash(long crashDelayNs, boolean parentFailsOver) {
