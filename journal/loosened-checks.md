@@ -4,13 +4,14 @@ A model-made review, by a model that wrote none of these changes. It covers the 
 
 ## The simulator
 
-Each allowance was switched off for 5,000 seeds, 1,500 of them with three tiers, and all but the first for 10,000 more.
+Each allowance with a count was switched off for 5,000 seeds, 1,500 of them with three tiers, and all but the first for 10,000 more.
 
 | Allowance | Seeds that needed it | Result |
 | --- | --- | --- |
 | `degraded` for ever, after any failure on the path | 6 | All six cleared, five within 120 s and one within 700 s: it takes 512 packets. The check now waits for that, and then requires `ok`. |
 | Any domain may shut a path on the clock of the ingress's domain | 0 | Removed. It excused a late removal of a repaired route. `RepairedPathTest` pins the 0.9 s that the check still allows. |
 | A flow "in preparation" may hold any link's capacity for ever | 0 | It now explains only a reservation, and no longer the refusal of a flow that could avoid the liar. |
+| `deleted` while a fenced switch has the entry | not measured | It hid [a fault](bug-early-deleted.md), and was removed with its fix. In its place, a delete may stay pending while its ingress switch has no power. |
 | Outages while the ingress switch has no power | 0 | Kept: such a path is really down. |
 
 `PlanContainmentTest` allows 1,300 ms for one deadline of 1 s. The cases take at most 1,220 ms, which includes the reroute itself, so the limit hides no second deadline.

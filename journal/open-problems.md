@@ -29,11 +29,10 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 ## Wrong answers
 
-- A flow can show `deleted` while a fenced switch still delivers it, or because a lying region says so. See [the options](bug-early-deleted.md).
+- A flow can show `deleted` because [a lying region says so](bug-early-deleted.md).
 - A flow stays `ok` although a switch with correct tables [drops its packets](bug-late-interior-findings.md), or although it is [above its latency bound](bug-latency-above-bound.md),
   if all links of a switch are slow or the delay varies widely.
-- Inspection after a liar's release detects neither a lie about interior disjointness nor a wrong first leg.
-- A repaired path can be shut for 0.9 s after its repair: the parent removes a failed route late, and does not check the failure again.
+- A [repaired path can be shut](bug-repaired-path-shut.md) for up to 0.9 s after its repair.
 - Avoiding a switch with a full label table also excludes legs that could share its segments, so a false refusal is possible. So it is beside an overloaded region, and for the
   capacity of failed routes while the top group is down.
 - A port that [stale paths](bug-stale-path-closes-port.md) have overbooked stays closed to a flow that fits.
@@ -50,7 +49,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - [Fragmented datagrams](bug-fragments-lost-while-ok.md) are dropped, and [unpadded frames](bug-unpadded-frames.md) can overload a link.
 - Meters round up, and no ledger reserves the excess: 1 kbit/s for each flow, and 2 kbit/s for each route.
 - The [drain time](bug-move-drops-queued-packets.md) counts at most 10 s of a path's latency.
-- A [backlog](bug-backlog-taken-for-loss.md) of over 750 ms fails a new route's probe.
+- A [backlog](bug-backlog-taken-for-loss.md) of over 750 ms fails a new route's probe. One beyond its class's delay, or in a domain without controllers, shows as loss.
 
 ## Containment
 
@@ -60,7 +59,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A working path that its lying source has [denied](denied-paths.md) is removed before its replacement. On a slow machine that can be over 2 s after the
   release, which is a violation. One of 11 runs of `region-forge`, on a much slower machine, removed 41 paths late and ended with 633 false refusals. It is untraced.
 - A liar's false shared SRLGs can get other members of a [diversity group](flow-rules.md) refused.
-- One domain can delay every update through its region by 0.6 s, or make the region suspect. A region never routes around a blackhole between two domains that the flow must cross.
+- A flow does not [get around a liar](bug-region-keeps-liar.md) if it must leave the liar's region and enter it again. In a sweep of small three-tier networks, 5 of 1,000 flows were still down after 15 s.
 - `bulkhead upgrade` is untested in an external carrier's directory. The cost of a tip's third signature, of secret probes and of the faster latency audit is not measured at full size.
 
 ## Operations
@@ -75,7 +74,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 - The tests for meters, queues, certificates, lost state, and the parent's floods, alarms, restarts and restores were seen failing only with the fix disabled.
 - On two slow shared vCPUs, three tests of `LabIT` end with flows still pending. They pass on two vCPUs that run nothing else.
-- The simulator's check of `deleted` still [allows a fenced switch](loosened-checks.md) to keep its entry. Nobody has reviewed the deletion of the detector of delayed searches.
+- Nobody has reviewed the deletion of the detector of delayed searches.
 - At 6e3887ef, one run of `small` `domain-leader-isolate-from-parent` ended with a pending flow and 3 false refusals, and `wolders` `fiber-cut-partition` took
   413 ms against 295 without the partition. The first two runs overlapped on one machine. Neither result is traced.
 - Changes to the controllers shift the seeds' schedules, so a pinned seed soon stops replaying its fault.
