@@ -25,3 +25,17 @@ stored reply. The gateway's own resends, the Java client and the console all hav
 **Cost.** None; it saves a round trip.
 
 **Tests.** `SubmitTest.appliesChangeForAnyRevisionOnlyToExistingFlow` and `FlowApiTest.leavesIfMatchAnyToParent`.
+
+## Ignored preconditions, and revision 0
+
+**Symptom.** A batch or a quarantine was applied whatever its `If-Match` said. `If-Match: "0"` created a flow, although every release promises 412
+unless the tag is the flow's revision.
+
+**Cause.** Only the handlers of a single flow read the headers, and they passed 0 on, which the parent reads as "no such flow".
+
+**Fix.** The router rejects a precondition that the OpenAPI document does not list for the operation, with 400. A read may have `If-None-Match`,
+which caches add. `If-Match: "0"` gets 412. `if_revision: 0` keeps its documented meaning.
+
+**Cost.** A client that created flows with `If-Match: "0"` must send `If-None-Match: *`.
+
+**Tests.** `FlowApiTest.rejectsPreconditionThatTheOperationDoesNotEvaluate` and `ifMatchZeroCreatesNoFlow`.

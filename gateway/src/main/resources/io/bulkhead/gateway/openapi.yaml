@@ -28,7 +28,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IfMatch"
-        - {name: If-None-Match, in: header, schema: {type: string}, description: "`*` creates, and never replaces."}
+        - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
@@ -44,6 +44,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "202": {$ref: "#/components/responses/Acknowledgement"}
@@ -541,6 +542,11 @@ components:
       in: header
       schema: {type: string}
       description: Applies the change only if this is the flow's revision; otherwise 412.
+    IfNoneMatch:
+      name: If-None-Match
+      in: header
+      schema: {type: string}
+      description: "`*` applies the change only if there is no such flow; otherwise 412."
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -715,7 +721,7 @@ components:
         op: {type: string, enum: [put, delete]}
         id: {type: string, description: Required unless `flow` has it.}
         flow: {$ref: "#/components/schemas/FlowSpec"}
-        if_revision: {type: integer, format: int64, description: As If-Match. 0 means that there must be no such flow.}
+        if_revision: {type: integer, format: int64, description: "As If-Match, except that 0 means that there must be no such flow."}
 
     BatchResults:
       type: object

@@ -143,6 +143,27 @@ class FlowApiTest extends GatewayTestBase {
     }
 
     @Test
+    void ifMatchZeroCreatesNoFlow() throws Exception {
+        assertProblem(cluster.send("PUT", "/v1/flows/f1", SPEC_JSON, "If-Match", "\"0\""), 412, "revision", "0");
+        assertThat(cluster.parent.getSubmitCount()).isZero();
+    }
+
+    @Test
+    void rejectsPreconditionThatTheOperationDoesNotEvaluate() throws Exception {
+        String batch = "{\"requests\": [{\"op\": \"put\", \"id\": \"f1\", \"flow\": " + SPEC_JSON + "}]}";
+        for (String header : List.of("If-Match", "If-None-Match")) {
+            assertProblem(cluster.send("POST", "/v1/flows:batch", batch, header, "*"), 400, header, "*");
+            assertProblem(cluster.send("PUT", "/v1/domains/west/quarantine", "{}", header, "*"), 400, header, "*");
+        }
+        assertThat(cluster.parent.getSubmitCount()).isZero();
+        assertThat(cluster.send("GET", "/v1/flows", "", "If-None-Match", "\"7\"")
+                        .getStatus())
+                .isEqualTo(200);
+        cluster.send("PUT", "/v1/flows/f1", SPEC_JSON);
+        assertProblem(cluster.send("DELETE", "/v1/flows/f1", "", "If-None-Match", "*"), 412, "revision", "0");
+    }
+
+    @Test
     void returnsResultForEachRequestOfBatch() throws Exception {
         String batch = """
                 {"requests": [

@@ -19,10 +19,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -121,9 +124,13 @@ public final class FlowFiles {
         }
     }
 
-    /** Replaces a regular {@code file} atomically, so that a failure leaves its earlier content. */
+    /**
+     * Replaces a regular {@code file} atomically, so that a failure leaves its earlier content. If this user cannot give a
+     * new file the same owner and group, overwrites it once the new content is complete.
+     */
     public static void writeFlows(Path file, Iterable<FlowSpec> specs) throws IOException {
-        boolean exists = Files.exists(file);
+        // True for a cycle of symbolic links, which then fails to open.
+        boolean exists = !Files.notExists(file);
         if (exists && !Files.isRegularFile(file)) {
             encodeFlows(Files.newOutputStream(file), file, specs);
             return;
@@ -131,21 +138,40 @@ public final class FlowFiles {
         if (exists && !Files.isWritable(file)) {
             throw new AccessDeniedException(file.toString());
         }
-        Path target = exists ? file.toRealPath() : file;
+        Path target = file;
+        while (Files.isSymbolicLink(target)) {
+            target = target.resolveSibling(Files.readSymbolicLink(target));
+        }
         Path temporary = Files.createFile(target.resolveSibling(target.getFileName() + "." + UUID.randomUUID()));
         try {
-            if (exists) {
-                Files.setPosixFilePermissions(temporary, Files.getPosixFilePermissions(target));
-            }
+            boolean canRename = !exists || copyAttributes(target, temporary);
             encodeFlows(Files.newOutputStream(temporary), file, specs);
-            try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
-                channel.force(true);
+            if (canRename) {
+                try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
+                    channel.force(true);
+                }
+                Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
+            } else {
+                Files.write(target, Files.readAllBytes(temporary));
             }
-            Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new IOException(file + ": " + e.getMessage(), e);
         } finally {
             Files.deleteIfExists(temporary);
+        }
+    }
+
+    /** Copies the permissions, and returns whether this user may also copy the owner and the group. */
+    private static boolean copyAttributes(Path source, Path target) throws IOException {
+        PosixFileAttributes attributes = Files.readAttributes(source, PosixFileAttributes.class);
+        PosixFileAttributeView view = Files.getFileAttributeView(target, PosixFileAttributeView.class);
+        view.setPermissions(attributes.permissions());
+        try {
+            view.setGroup(attributes.group());
+            view.setOwner(attributes.owner());
+            return true;
+        } catch (FileSystemException e) {
+            return false;
         }
     }
 

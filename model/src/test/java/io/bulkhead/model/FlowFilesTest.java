@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.bulkhead.model.FlowFiles.Format;
 import java.io.ByteArrayInputStream;
@@ -16,6 +17,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -107,6 +109,32 @@ class FlowFilesTest {
         FlowFiles.writeFlows(link, List.of(SPEC));
         assertThat(FlowFiles.readFlows(file)).containsExactly(SPEC);
         assertThat(Files.getPosixFilePermissions(file)).isEqualTo(permissions);
+    }
+
+    @Test
+    void keepsOwnerAndGroupOfReplacedFile(@TempDir Path directory) throws IOException {
+        assumeTrue(System.getProperty("user.name").equals("root"), "chown needs root");
+        Path file = Files.writeString(directory.resolve("flows.csv"), "earlier");
+        Files.setAttribute(file, "unix:uid", 4711);
+        Files.setAttribute(file, "unix:gid", 4712);
+
+        FlowFiles.writeFlows(file, List.of(SPEC));
+
+        assertThat(FlowFiles.readFlows(file)).containsExactly(SPEC);
+        assertThat(Files.readAttributes(file, "unix:uid,gid")).isEqualTo(Map.of("uid", 4711, "gid", 4712));
+    }
+
+    @Test
+    void createsTargetOfDanglingLinkAndRejectsLinkCycle(@TempDir Path directory) throws IOException {
+        Path link = Files.createSymbolicLink(directory.resolve("latest.csv"), Path.of("today.csv"));
+        Files.createSymbolicLink(directory.resolve("today.csv"), Path.of("flows.csv"));
+        Path cycle = Files.createSymbolicLink(directory.resolve("cycle.csv"), Path.of("cycle.csv"));
+
+        FlowFiles.writeFlows(link, List.of(SPEC));
+
+        assertThat(link).isSymbolicLink();
+        assertThat(FlowFiles.readFlows(directory.resolve("flows.csv"))).containsExactly(SPEC);
+        assertThatThrownBy(() -> FlowFiles.writeFlows(cycle, List.of(SPEC))).hasMessageContaining("cycle.csv");
     }
 
     @ParameterizedTest

@@ -3,10 +3,13 @@ package io.bulkhead.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowHistory;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.GetHistory;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.Submit;
 import io.bulkhead.simulator.cluster.Group;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +41,33 @@ class FlowHistoryTest {
                 .filteredOn(entry -> entry.getPathsCount() > 0)
                 .map(FlowHistory.Entry::getSourceDomain)
                 .containsExactly(1, 2);
+    }
+
+    @Test
+    void revisionThatIsReplacedInItsStepHasAnEntry() {
+        FlowSpec flow = fixture.createFlow("a", "e").build();
+        Submit submit = Submit.newBuilder()
+                .addChanges(FlowChange.newBuilder().setPut(flow))
+                .addChanges(FlowChange.newBuilder().setPut(flow.toBuilder().setBandwidthKbps(200)))
+                .addChanges(FlowChange.newBuilder().setPut(flow.toBuilder().setPort(999)))
+                .addChanges(FlowChange.newBuilder().setDelete(flow.getId()))
+                .addChanges(FlowChange.newBuilder().setPut(flow))
+                .addChanges(FlowChange.newBuilder().setDelete(flow.getId()))
+                .build();
+        List<Outcome> outcomes = new ArrayList<>();
+        fixture.cluster
+                .getOperator()
+                .sendRequest(
+                        GatewayMessage.newBuilder().setSubmit(submit),
+                        reply -> outcomes.addAll(reply.getSubmitReply().getOutcomesList()));
+        fixture.runForMs(1_000);
+
+        assertThat(readHistory(flow).getEntriesList().stream()
+                        .map(FlowHistory.Entry::getRevision)
+                        .distinct())
+                .hasSize(submit.getChangesCount())
+                .containsExactlyElementsOf(
+                        outcomes.stream().map(Outcome::getRevision).toList());
     }
 
     private FlowHistory readHistory(FlowSpec flow) {

@@ -10,9 +10,11 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -108,6 +110,7 @@ public final class ApiRouter {
         return Future.succeededFuture()
                 .compose(unused -> {
                     validateParameterNames(context.queryParams(), operation);
+                    validatePreconditions(request, operation);
                     return handler.apply(request).mapEmpty();
                 })
                 .recover(failure -> failure instanceof InvalidFieldException
@@ -131,6 +134,19 @@ public final class ApiRouter {
             }
             if (parameters.getAll(name).size() > 1) {
                 throw new InvalidFieldException(name, value, "must be given once");
+            }
+        }
+    }
+
+    /** Rejects a precondition that the handler would ignore. A cache may add If-None-Match to any read. */
+    private static void validatePreconditions(ApiRequest request, Operation operation) {
+        List<String> names =
+                operation.method().equals(HttpMethod.GET) ? List.of("If-Match") : List.of("If-Match", "If-None-Match");
+        for (String name : names) {
+            String value = request.findHeader(name);
+            if (value != null && !operation.headers().contains(name)) {
+                throw new InvalidFieldException(
+                        name, value, "applies only to the put or delete of one flow; in a batch, use if_revision");
             }
         }
     }

@@ -23,6 +23,7 @@ record Operation(
         String path,
         @Nullable AccessRole requiredRole,
         List<String> queryParameters,
+        List<String> headers,
         int maxBodyBytes) {
     private static final int DEFAULT_MAX_BODY_BYTES = 64 << 10;
 
@@ -45,12 +46,16 @@ record Operation(
 
     private static Operation parseOperation(JsonNode document, String path, String method, JsonNode definition) {
         List<String> queryParameters = new ArrayList<>();
+        List<String> headers = new ArrayList<>();
         for (JsonNode entry : definition.path("parameters")) {
             JsonNode parameter = entry.has("$ref")
                     ? document.requiredAt(entry.get("$ref").asText().substring(1))
                     : entry;
-            if (parameter.required("in").asText().equals("query")) {
+            String location = parameter.required("in").asText();
+            if (location.equals("query")) {
                 queryParameters.add(parameter.required("name").asText());
+            } else if (location.equals("header")) {
+                headers.add(parameter.required("name").asText());
             }
         }
         String role = definition.required("x-role").asText();
@@ -60,6 +65,7 @@ record Operation(
                 path,
                 role.equals("anonymous") ? null : EnumNames.parseName(AccessRole.class, "x-role", role),
                 List.copyOf(queryParameters),
+                List.copyOf(headers),
                 definition.path("x-max-body-bytes").asInt(DEFAULT_MAX_BODY_BYTES));
     }
 }

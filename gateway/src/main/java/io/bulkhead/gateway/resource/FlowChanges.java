@@ -112,7 +112,13 @@ public final class FlowChanges {
             if (!tag.matches()) {
                 throw new InvalidFieldException("If-Match", ifMatch, "must be * or one revision, such as \"42\"");
             }
-            change.setExpectedRevision(Long.parseLong(tag.group(2)));
+            long revision = Long.parseLong(tag.group(2));
+            if (revision == 0) {
+                // The parent would read it as "only if there is no such flow".
+                throw ProblemException.forField(
+                        412, "revision", "0", "no flow has this revision; to create one, use If-None-Match: *");
+            }
+            change.setExpectedRevision(revision);
         }
     }
 

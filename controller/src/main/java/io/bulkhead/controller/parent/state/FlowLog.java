@@ -18,10 +18,13 @@ public final class FlowLog {
     /** Spreads the postponed records of a storm over steps, so that none delays a request by much. */
     private static final int MAX_REPAIRS_PER_STEP = 1_000;
 
+    private record ReplacedRevision(FlowRecord record, int sourceDomain) {}
+
     private final FlowTable flows;
     private final Counters counters;
     private final DelayQueue<Flow> repairedFlows = new DelayQueue<>(MAX_PUBLICATION_DELAY_NS);
     private final List<Flow> dirtyFlows = new ArrayList<>();
+    private final List<ReplacedRevision> replacedRevisions = new ArrayList<>();
 
     public FlowLog(FlowTable flows, Counters counters) {
         this.flows = flows;
@@ -56,6 +59,14 @@ public final class FlowLog {
         flow.needsHistoryEntry = true;
         flow.isUnpublished = true;
         repairedFlows.add(flow, nowNs);
+    }
+
+    /** Keeps the history entry that the flow's revision still needs. Must precede a request that replaces the revision. */
+    public void keepHistoryEntry(Flow flow) {
+        if (flow.needsHistoryEntry) {
+            flow.needsHistoryEntry = false;
+            replacedRevisions.add(new ReplacedRevision(FlowRecords.toRecord(flow), flow.source.getDomain()));
+        }
     }
 
     /** Has postponed repairs logged: all that are overdue, and more unless {@code isRepairing}. */
@@ -104,6 +115,11 @@ public final class FlowLog {
      * also receives the source's domain.
      */
     public List<FlowRecord> writeChanges(LogBatch batch, ObjIntConsumer<FlowRecord> onHistoryEntry, long nowMs) {
+        for (ReplacedRevision replaced : replacedRevisions) {
+            onHistoryEntry.accept(
+                    replaced.record().toBuilder().setChangedAtMs(nowMs).build(), replaced.sourceDomain());
+        }
+        replacedRevisions.clear();
         List<FlowRecord> published = new ArrayList<>();
         for (Flow flow : dirtyFlows) {
             flow.isDirty = false;

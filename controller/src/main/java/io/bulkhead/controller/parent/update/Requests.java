@@ -28,6 +28,7 @@ public final class Requests {
     public long createFlow(FlowSpec spec) {
         Flow predecessor = context.parent.flows().findById(spec.getId());
         if (predecessor != null) {
+            context.log.keepHistoryEntry(predecessor);
             requestDelete(predecessor);
             context.requests.supersedeFlow(predecessor);
         }
@@ -36,6 +37,7 @@ public final class Requests {
 
     /** Returns the new revision. {@code spec} must have the flow's match. */
     public long modifyFlow(Flow flow, FlowSpec spec) {
+        context.log.keepHistoryEntry(flow);
         FlowTask task = FlowTask.of(flow);
         DiversityGroup previousGroup = flow.getGroup();
         setRequest(flow, spec, context.parent.counters().issueRevision());
