@@ -170,6 +170,18 @@ final class ScriptedGatewayTest {
         assertThat(runCommand("flow import " + writeSheet()).output()).contains("0 of 1 rows are imported");
     }
 
+    @Test
+    void importBeyondLimitOfDomainInRegionChangesNothing() throws IOException {
+        setResponses("/v1/flows", createPage());
+        setResponses(
+                "/v1/limits",
+                "{'flow_count': 5, 'max_flow_count': 100,"
+                        + " 'members': [{'id': 'west', 'flow_count': 5, 'max_flow_count': 5, 'endpoints': ['a']}]}");
+
+        assertThat(runCommand("flow import " + writeSheet()).output())
+                .contains("nothing was imported", "that start in west");
+    }
+
     private Path writeSheet() throws IOException {
         return Files.writeString(
                 directory.resolve("flows.csv"),

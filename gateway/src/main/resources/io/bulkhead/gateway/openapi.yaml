@@ -759,6 +759,17 @@ components:
         flow_count: {type: integer}
         max_flow_count: {type: integer}
         domains: {type: array, items: {$ref: "#/components/schemas/DomainLimit"}}
+        members: {type: array, items: {$ref: "#/components/schemas/MemberLimit"}}
+
+    MemberLimit:
+      type: object
+      description: The flows that start in a domain inside a region, as that region last reported its heap and endpoints.
+      required: [id, flow_count, max_flow_count, endpoints]
+      properties:
+        id: {type: string}
+        flow_count: {type: integer}
+        max_flow_count: {type: integer}
+        endpoints: {type: array, items: {type: string}}
 
     DomainLimit:
       type: object

@@ -7,28 +7,68 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.model.FlowLimits;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.MemberStatuses;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
+import io.bulkhead.simulator.cluster.Group;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain a reports a heap that holds only a few flows. */
 class HeapLimitTest {
     private static final long HEAP_BYTES = 24 << 10;
+    private static final int MAX_FLOW_COUNT = FlowLimits.DOMAIN.computeMaxFlowCount(HEAP_BYTES);
+    private static final Map<String, String> REGION_IDS = Map.of("a", "west", "b", "west", "c", "east", "e", "east");
 
     @Test
     void flowBeyondTheHeapOfItsDomainIsRejected() {
-        assertThat(checkFlowBeyondLimit(Map.of())).isEqualTo(Outcome.Code.FLOW_LIMIT);
+        assertThat(checkFlows(createFixture(Map.of()), "a", MAX_FLOW_COUNT + 1)).isEqualTo(Outcome.Code.FLOW_LIMIT);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowBeyondTheHeapOfADomainInARegionIsRejected() {
-        assertThat(checkFlowBeyondLimit(Map.of("a", "west", "b", "west", "c", "east", "e", "east")))
-                .isEqualTo(Outcome.Code.FLOW_LIMIT);
+        ContainmentFixture fixture = createFixture(REGION_IDS);
+
+        assertThat(checkFlows(fixture, "a", MAX_FLOW_COUNT + 1)).isEqualTo(Outcome.Code.FLOW_LIMIT);
+        assertThat(checkFlows(fixture, "a", MAX_FLOW_COUNT)).isEqualTo(Outcome.Code.ACCEPTED);
+    }
+
+    @Test
+    void domainInARegionCountsItsStoredFlowsUntilTheirDelete() {
+        ContainmentFixture fixture = createFixture(REGION_IDS);
+        for (int index = 0; index < MAX_FLOW_COUNT; index++) {
+            fixture.putFlow(createFlow(100 + index, "a", "e"), 500);
+        }
+        fixture.simulation.cluster().getGroup("parent").injectFault(Group.Fault.KILL, 0, false);
+        fixture.runForMs(5_000);
+        assertThat(checkFlows(fixture, "a", 1)).isEqualTo(Outcome.Code.FLOW_LIMIT);
+        assertThat(checkFlows(fixture, "b", MAX_FLOW_COUNT + 1)).isEqualTo(Outcome.Code.ACCEPTED);
+
+        fixture.simulation.getOperator().deleteFlow(createFlow(100, "a", "e").getId());
+        fixture.runForMs(1_000);
+
+        assertThat(checkFlows(fixture, "a", 1)).isEqualTo(Outcome.Code.ACCEPTED);
+    }
+
+    @Test
+    void regionCannotLimitTheFlowsOfAnother() {
+        ContainmentFixture fixture = createFixture(REGION_IDS);
+        fixture.simulation.getOperator().putFlow(createFlow(100, "b", "e"));
+        MemberStatuses.Builder members = MemberStatuses.newBuilder();
+        for (String id : List.of("b", "e")) {
+            members.addMembersBuilder()
+                    .setId(id)
+                    .addAllEndpoints(IntStream.range(-1, 100).boxed().toList());
+        }
+        fixture.liar.getScript("east").reportFilter =
+                report -> report.toBuilder().setMembers(members).build();
+        fixture.runForMs(3_000);
+
+        assertThat(checkFlows(fixture, "c", 1)).isEqualTo(Outcome.Code.FLOW_LIMIT);
+        assertThat(checkFlows(fixture, "b", 1)).isEqualTo(Outcome.Code.ACCEPTED);
     }
 
     @Test
@@ -43,17 +83,21 @@ class HeapLimitTest {
         assertThat(submitChanges(fixture, submit)).isEqualTo(Outcome.Code.FLOW_LIMIT);
     }
 
-    /** Returns the outcome of the last flow in a dry run that exceeds the domain's limit by one. */
-    private static Outcome.Code checkFlowBeyondLimit(Map<String, String> regionIds) {
+    private static ContainmentFixture createFixture(Map<String, String> regionIds) {
         ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1), regionIds);
         fixture.liar.getScript("a").helloFilter = message -> message.toBuilder()
                 .setHello(message.getHello().toBuilder().setMaxHeapBytes(HEAP_BYTES))
                 .build();
         fixture.simulation.cluster().getGroup("a").closeConnections();
         fixture.runForMs(3_000);
+        return fixture;
+    }
+
+    /** Returns the outcome of the last flow in a dry run. */
+    private static Outcome.Code checkFlows(ContainmentFixture fixture, String sourceDomain, int flowCount) {
         Submit.Builder submit = Submit.newBuilder().setDryRun(true);
-        for (int port = 1; port <= FlowLimits.DOMAIN.computeMaxFlowCount(HEAP_BYTES) + 1; port++) {
-            submit.addChanges(FlowChange.newBuilder().setPut(createFlow(port, "a", "e")));
+        for (int port = 1; port <= flowCount; port++) {
+            submit.addChanges(FlowChange.newBuilder().setPut(createFlow(port, sourceDomain, "e")));
         }
         return submitChanges(fixture, submit);
     }

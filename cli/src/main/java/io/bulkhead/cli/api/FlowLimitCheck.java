@@ -30,6 +30,18 @@ final class FlowLimitCheck {
             domainsByEndpoint.put(
                     endpoint.path("id").asText(), endpoint.path("domain").asText());
         }
+        checkDomainLimits(limits.path("domains"), domainsByEndpoint, newFlows);
+        Map<String, String> membersByEndpoint = new HashMap<>();
+        for (JsonNode member : limits.path("members")) {
+            member.path("endpoints")
+                    .forEach(endpoint -> membersByEndpoint.put(
+                            endpoint.asText(), member.path("id").asText()));
+        }
+        checkDomainLimits(limits.path("members"), membersByEndpoint, newFlows);
+    }
+
+    private static void checkDomainLimits(
+            JsonNode limits, Map<String, String> domainsByEndpoint, List<FlowSpec> newFlows) throws IOException {
         Multiset<String> ingressDomains = HashMultiset.create();
         for (FlowSpec spec : newFlows) {
             ingressDomains.add(domainsByEndpoint.getOrDefault(spec.getSource(), ""));
@@ -37,7 +49,7 @@ final class FlowLimitCheck {
                 ingressDomains.add(domainsByEndpoint.getOrDefault(spec.getDestination(), ""));
             }
         }
-        for (JsonNode limit : limits.path("domains")) {
+        for (JsonNode limit : limits) {
             String id = limit.path("id").asText();
             checkLimit(limit, ingressDomains.count(id), " that start in " + id, "the replicas of " + id);
         }

@@ -1,8 +1,12 @@
 package io.bulkhead.controller.region;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.bulkhead.controller.parent.api.OverviewBuilder;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.ChildAlarms;
@@ -20,7 +24,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a region's parent of changes in its costs, its alarms and the states of its domains. */
+/** Tells a region's parent of changes in its costs, its alarms and the states and flow limits of its domains. */
 final class RegionAdvertiser {
     /** Far below the rate at which the parent sees churn, whatever the region's children send. */
     private static final long COST_INTERVAL_NS = 100 * Timing.MS;
@@ -38,6 +42,7 @@ final class RegionAdvertiser {
     private final UpwardReport report;
     private final TokenBucket costLimit;
     private final @Nullable DomainCosts[] lastCosts;
+    private final ListMultimap<Integer, EndpointEntry> endpointsByDomain;
     private @Nullable Basis basis;
 
     private @Nullable ChildAlarms reportedAlarms;
@@ -52,6 +57,8 @@ final class RegionAdvertiser {
         this.report = report;
         costLimit = new TokenBucket(COST_BURST_COUNT, COST_INTERVAL_NS);
         lastCosts = new DomainCosts[context.topology().getDomainCount()];
+        endpointsByDomain =
+                Multimaps.index(context.topology().getInventory().getEndpointsList(), EndpointEntry::getDomain);
     }
 
     /** Adds the costs and the alarms, for a Hello. */
@@ -129,9 +136,12 @@ final class RegionAdvertiser {
     private void addMembers(Overview.Builder overview) {
         MemberStatuses.Builder builder = MemberStatuses.newBuilder().addAllMembers(overview.getMembersList());
         for (DomainStatus status : overview.getDomainsList()) {
+            Child child = context.children().getChild(status.getNumber());
             builder.addMembersBuilder()
-                    .setId(context.children().getChild(status.getNumber()).id)
-                    .setStatus(status);
+                    .setId(child.id)
+                    .setStatus(status)
+                    .setMaxFlowCount(child.getMaxFlowCount())
+                    .addAllEndpoints(Lists.transform(endpointsByDomain.get(child.number), EndpointEntry::getNumber));
         }
         MemberStatuses members = builder.build();
         if (!Objects.equals(members, reportedMembers)) {

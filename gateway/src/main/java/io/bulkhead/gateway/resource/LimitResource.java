@@ -12,9 +12,11 @@ import java.util.List;
 
 /** How many flows the processes' heaps hold, so that a client can check an import before it changes anything. */
 public final class LimitResource {
-    private record Limits(int flowCount, int maxFlowCount, List<DomainLimit> domains) {}
+    private record Limits(int flowCount, int maxFlowCount, List<DomainLimit> domains, List<MemberLimit> members) {}
 
     private record DomainLimit(String id, int flowCount, int maxFlowCount) {}
+
+    private record MemberLimit(String id, int flowCount, int maxFlowCount, List<String> endpoints) {}
 
     private final ParentLink parent;
 
@@ -41,6 +43,13 @@ public final class LimitResource {
                 parent.getMaxFlowCount(),
                 usage.getEntriesList().stream()
                         .map(entry -> new DomainLimit(entry.getDomain(), entry.getFlowCount(), entry.getMaxFlowCount()))
+                        .toList(),
+                usage.getMembersList().stream()
+                        .map(entry -> new MemberLimit(
+                                entry.getDomain(),
+                                entry.getFlowCount(),
+                                entry.getMaxFlowCount(),
+                                entry.getEndpointsList()))
                         .toList());
     }
 }

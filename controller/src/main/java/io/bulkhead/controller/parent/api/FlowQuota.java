@@ -1,55 +1,63 @@
 package io.bulkhead.controller.parent.api;
 
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.MemberLimits;
+import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowLimits;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** How many flows one request may still add before the heap of the parent, a gateway or a child would be too small. */
 final class FlowQuota {
-    /** Assumed until a child has had a session. The serial collector keeps a survivor space of the 512 MiB empty. */
-    private static final long DEFAULT_DOMAIN_HEAP_BYTES = 496L << 20;
+    /** A domain or a region in which a flow starts. */
+    private record Ingress(String id, int maxFlowCount, IntSupplier storedCount) {}
 
-    private static final long DEFAULT_REGION_HEAP_BYTES = 2048L << 20;
-
+    private final Children children;
     private final int maxFlowCount;
-    private final Int2IntMap flowCountsByChild = new Int2IntOpenHashMap();
+    private final Map<String, Integer> flowCountsById = new HashMap<>();
     private int flowCount;
 
     /** Those that the request has added. {@link #maxFlowCount} is already reduced by the stored ones. */
     private int exclusionCount;
 
     /** @param flowCount the stored flows, including those whose deletion is not confirmed yet */
-    FlowQuota(Submit submit, int flowCount) {
+    FlowQuota(Children children, Submit submit, int flowCount) {
+        this.children = children;
         maxFlowCount = submit.hasMaxFlowCount() ? submit.getMaxFlowCount() : Integer.MAX_VALUE;
         this.flowCount = flowCount;
     }
 
-    /** A child's word limits only the flows that start in it. */
-    static int getMaxFlowCount(Child child) {
-        long heapBytes = child.getMaxHeapBytes();
-        return child.isRegion
-                ? FlowLimits.REGION.computeMaxFlowCount(heapBytes == 0 ? DEFAULT_REGION_HEAP_BYTES : heapBytes)
-                : FlowLimits.DOMAIN.computeMaxFlowCount(heapBytes == 0 ? DEFAULT_DOMAIN_HEAP_BYTES : heapBytes);
-    }
-
-    /** Counts a new flow that enters the network at {@code ingresses}, or returns why it is rejected. */
+    /** Counts a new flow that enters the network at {@code sources}, or returns why it is rejected. */
     @Nullable
-    Outcome tryAddFlow(List<Child> ingresses) {
+    Outcome tryAddFlow(List<EndpointEntry> sources) {
         if (isFull()) {
             return createTotalRejection();
         }
-        for (Child child : ingresses) {
-            flowCountsByChild.putIfAbsent(child.number, child.ingressFlows.size());
-            if (flowCountsByChild.get(child.number) >= getMaxFlowCount(child)) {
-                return createRejection(getMaxFlowCount(child) + " flows that start in " + child.id, "its replicas");
+        List<Ingress> ingresses = new ArrayList<>();
+        for (EndpointEntry source : sources) {
+            Child child = children.getChild(source.getDomain());
+            ingresses.add(new Ingress(child.id, child.getMaxFlowCount(), child.ingressFlows::size));
+            MemberLimits.Limit limit = child.memberLimits.findLimit(source);
+            if (limit != null) {
+                ingresses.add(
+                        new Ingress(limit.id(), limit.maxFlowCount(), () -> child.memberLimits.countFlows(limit)));
             }
         }
-        ingresses.forEach(child -> flowCountsByChild.mergeInt(child.number, 1, Integer::sum));
+        for (Ingress ingress : ingresses) {
+            if (flowCountsById.computeIfAbsent(
+                            ingress.id(), unused -> ingress.storedCount().getAsInt())
+                    >= ingress.maxFlowCount()) {
+                return createRejection(ingress.maxFlowCount() + " flows that start in " + ingress.id(), "its replicas");
+            }
+        }
+        ingresses.forEach(ingress -> flowCountsById.merge(ingress.id(), 1, Integer::sum));
         flowCount++;
         return null;
     }

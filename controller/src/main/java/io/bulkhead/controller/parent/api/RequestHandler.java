@@ -1,12 +1,15 @@
 package io.bulkhead.controller.parent.api;
 
+import com.google.common.collect.Lists;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.MemberLimits;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.update.UpdateEngine;
+import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FieldErrors;
 import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowOverlay;
@@ -62,6 +65,7 @@ public final class RequestHandler {
             flows.setMaxFlowCount(submit.getMaxFlowCount());
         }
         FlowQuota quota = new FlowQuota(
+                children,
                 submit,
                 flows.countFlows(FlowState.PENDING)
                         + flows.countFlows(FlowState.INSTALLED)
@@ -84,7 +88,14 @@ public final class RequestHandler {
             usage.addEntriesBuilder()
                     .setDomain(child.id)
                     .setFlowCount(child.ingressFlows.size())
-                    .setMaxFlowCount(FlowQuota.getMaxFlowCount(child));
+                    .setMaxFlowCount(child.getMaxFlowCount());
+            for (MemberLimits.Limit limit : child.memberLimits.getLimits()) {
+                usage.addMembersBuilder()
+                        .setDomain(limit.id())
+                        .setFlowCount(child.memberLimits.countFlows(limit))
+                        .setMaxFlowCount(limit.maxFlowCount())
+                        .addAllEndpoints(Lists.transform(limit.endpoints(), EndpointEntry::getId));
+            }
         }
         return usage.build();
     }
@@ -142,8 +153,7 @@ public final class RequestHandler {
         }
         if (stored == null || !FlowOverlay.hasSameMatches(stored, spec)) {
             return quota.tryAddFlow(FlowOverlay.Match.listMatches(spec).stream()
-                    .map(match -> children.getChild(
-                            topology.getEndpoint(match.source()).getDomain()))
+                    .map(match -> topology.getEndpoint(match.source()))
                     .toList());
         }
         boolean addsExclusions = spec.getExcludeDomainsCount()

@@ -5,16 +5,22 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.DomainEntry;
+import io.bulkhead.model.FlowLimits;
 import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.MemberStatus;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.replication.TokenBucket;
+import io.bulkhead.routing.BoundaryTopology;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One domain or region below this parent, across its sessions. */
 public final class Child {
+    /** Assumed until a child has had a session. The serial collector keeps a survivor space of the 512 MiB empty. */
+    private static final long DEFAULT_DOMAIN_HEAP_BYTES = 496L << 20;
+
+    private static final long DEFAULT_REGION_HEAP_BYTES = 2048L << 20;
 
     public final int number;
     public final String id;
@@ -22,6 +28,8 @@ public final class Child {
 
     /** The flows that enter the network in this domain and are not deleted yet. */
     public final Set<Flow> ingressFlows;
+
+    public final MemberLimits memberLimits;
 
     private final long failoverGraceNs;
 
@@ -58,9 +66,10 @@ public final class Child {
     /** What a region says of the domains in it, unchecked. */
     private List<MemberStatus> members = List.of();
 
-    Child(DomainEntry entry, FlowTable flows, Environment environment) {
+    Child(DomainEntry entry, BoundaryTopology topology, FlowTable flows, Environment environment) {
         long nowNs = environment.getTimeNs();
         ingressFlows = flows.getIngressFlows(entry.getNumber());
+        memberLimits = new MemberLimits(topology, flows, entry.getNumber());
         failoverGraceNs = environment.getSettings().failoverGraceNs();
         number = entry.getNumber();
         id = entry.getId();
@@ -120,9 +129,11 @@ public final class Child {
         this.lastFlowStatusNs = lastFlowStatusNs;
     }
 
-    /** Returns what its last Hello said, or 0. */
-    public long getMaxHeapBytes() {
-        return maxHeapBytes;
+    /** Returns how many flows may start in the child, by the heap that its last Hello named. */
+    public int getMaxFlowCount() {
+        return isRegion
+                ? FlowLimits.REGION.computeMaxFlowCount(maxHeapBytes == 0 ? DEFAULT_REGION_HEAP_BYTES : maxHeapBytes)
+                : FlowLimits.DOMAIN.computeMaxFlowCount(maxHeapBytes == 0 ? DEFAULT_DOMAIN_HEAP_BYTES : maxHeapBytes);
     }
 
     public void setMaxHeapBytes(long maxHeapBytes) {
@@ -154,5 +165,6 @@ public final class Child {
 
     public void setMembers(List<MemberStatus> members) {
         this.members = members;
+        memberLimits.replaceLimits(members);
     }
 }

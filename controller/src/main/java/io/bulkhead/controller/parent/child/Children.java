@@ -18,7 +18,7 @@ public final class Children {
     Children(BoundaryTopology topology, FlowTable flows, Environment environment) {
         childrenByNumber = new Child[topology.getDomainCount()];
         for (DomainEntry entry : topology.getInventory().getDomainsList()) {
-            Child child = new Child(entry, flows, environment);
+            Child child = new Child(entry, topology, flows, environment);
             childrenByNumber[child.number] = child;
             children.add(child);
         }
@@ -26,7 +26,7 @@ public final class Children {
         if (outside != BoundaryTopology.NO_DOMAIN) {
             // Inherited routes visit it. It is not listed, and never has a session.
             childrenByNumber[outside] = new Child(
-                    DomainEntry.newBuilder().setNumber(outside).setId("outside").build(), flows, environment);
+                    DomainEntry.newBuilder().setNumber(outside).setId("outside").build(), topology, flows, environment);
         }
     }
 

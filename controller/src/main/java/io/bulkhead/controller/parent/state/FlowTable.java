@@ -7,6 +7,7 @@ import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.IpProtocol;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -38,6 +39,7 @@ public final class FlowTable {
     private final Map<String, Flow> flowsById = new HashMap<>();
     private final Map<Match, Flow> flowsByMatch = new HashMap<>();
     private final Int2ObjectMap<Set<Flow>> directionsBySource = new Int2ObjectOpenHashMap<>();
+    private final Int2IntOpenHashMap directionCountsByEndpoint = new Int2IntOpenHashMap();
     private final Multiset<String> supersededIds = HashMultiset.create();
     private final int[] stateCounts = new int[FlowState.values().length];
     private Consumer<Flow> changeListener = flow -> {};
@@ -76,6 +78,11 @@ public final class FlowTable {
         return Collections.unmodifiableSet(getDirections(domain));
     }
 
+    /** Counts those of {@link #getIngressFlows} that start at {@code source}. */
+    public int countIngressFlows(EndpointEntry source) {
+        return directionCountsByEndpoint.get(source.getNumber());
+    }
+
     /** Returns whether a switch may still forward an earlier flow with the ID of {@code flow}. */
     public boolean hasPredecessor(Flow flow) {
         return !supersededIds.isEmpty()
@@ -102,6 +109,7 @@ public final class FlowTable {
             flowsByKey.put(direction.key, direction);
             if (flow.state != FlowState.DELETED) {
                 getDirections(direction.source.getDomain()).add(direction);
+                directionCountsByEndpoint.addTo(direction.source.getNumber(), 1);
             }
             // A flow the other way on the same port would overlap the replies, so that match is taken too.
             if (!flow.isDeleteRequested) {
@@ -128,9 +136,11 @@ public final class FlowTable {
 
     /** Leaves only what a tombstone needs. */
     void removeDirections(Flow flow) {
-        flow.getDirections()
-                .forEach(
-                        direction -> getDirections(direction.source.getDomain()).remove(direction));
+        for (Flow direction : flow.getDirections()) {
+            if (getDirections(direction.source.getDomain()).remove(direction)) {
+                directionCountsByEndpoint.addTo(direction.source.getNumber(), -1);
+            }
+        }
         if (flow.reverse != null) {
             flowsByKey.remove(flow.reverse.key);
             flow.reverse = null;
