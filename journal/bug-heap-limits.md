@@ -1,18 +1,42 @@
-# Admission does not cover every heap
+# Admission did not cover every heap
 
-**Found by** a model-made review. It is open.
+**Found by** a model-made review.
 
-**Symptom.** With regions, a flow gets 409 only beyond its region's heap, so one domain can be given more flows than its own holds. No limit bounds a
-domain's transit hops. No run has reached the flow limit with plans.
+## A domain in a region
 
-**Cause.** The top group admits requests, and knows neither the heaps of a region's domains nor which of them has an endpoint.
+**Symptom.** With regions, a flow got 409 only beyond its region's heap, so one domain could be given more flows than its own holds.
 
-**Options considered, and not built.**
+**Cause.** The top group admits requests, and knew neither the heaps of a region's domains nor which of them has an endpoint.
+
+**Fix.** A region reports both with its domains' states. The top group counts flows by source endpoint, and believes a region only about its own
+endpoints. `/v1/limits` lists these domains as `members`, so `flow import` still refuses a file as a whole.
+
+**Rejected designs.**
 
 - Limiting a region to its smallest domain's heap halves the documented limit, and lets one lying domain block its whole region.
 - A region could report its full domains. A bulk import is acknowledged sooner than its flows reach the region, so the report would come too late.
-- The top group's inventory could name each endpoint's domain, and regions could report their domains' heaps. This would work, and is the fix to try.
+- The top group's inventory could name each endpoint's domain. The inventories of earlier releases do not.
 
-A limit on hops needs a measurement of their size first.
+**Tests.** `HeapLimitTest`, whose `flowBeyondTheHeapOfADomainInARegionIsRejected` was expected to fail, and
+`ScriptedGatewayTest.importBeyondLimitOfDomainInRegionChangesNothing`.
 
-**Test.** `HeapLimitTest.flowBeyondTheHeapOfADomainInARegionIsRejected`, which is expected to fail.
+## Hops
+
+**Symptom.** Only the label space, with 524,000 routes, bounded the hops of a domain.
+
+**Measured** on real processes with 7,500 routes of one flow each, as the leaders' live heap: 1.05 KiB for a transit hop, 1.35 KiB for a last hop, and 2.85 KiB for
+an ingress with a route of its own.
+
+**Fix.** A hop has a budget of 4 KiB, which gives 94,000 with the unit's heap. Beyond that the domain acts as if its switches' hop tables were full: it gives up
+dormant hops, admits flows that share a route, and refuses the others, which go around it or are retried. At both of its limits, a domain has about 340 MiB of live
+data in an old generation of 384 MiB; that is computed, not run.
+
+**Cost.** A domain that has more hops keeps them, but takes no new route until its heap is raised. No full-size run was repeated.
+
+**Test.** `SwitchCapacityTest.heapLimitsHopsButAdmitsFlowsThatShareRoute`.
+
+## Still open
+
+- The reports are not stored. In a new generation of the top group, only the region's limit applies until that region has a session.
+- Only its domains' limits bound the routes that a region inherits.
+- No run has reached the flow limit with plans.

@@ -11,6 +11,8 @@ public enum FlowLimits {
     REGION(256, 14),
     /** For the flows that start in the domain. */
     DOMAIN(128, 6),
+    /** For the routes that enter the domain from another, dormant ones included. They share the margin of its flows. */
+    DOMAIN_HOPS(128, 4),
     /** The reserve holds the requests in progress and 100,000 deleted flows. */
     GATEWAY(384, 3);
 

@@ -77,7 +77,9 @@ public final class FullSwitches {
     }
 
     static Refusal addCause(Refusal refusal, String domainId) {
-        return Refusals.createRefusal(refusal.getReason(), describeCause(domainId) + "; " + refusal.getDetail());
+        return Refusals.createRefusal(
+                refusal.getReason(),
+                describeCause(domainId) + ", or that domain's heap no further hop; " + refusal.getDetail());
     }
 
     private static String describeCause(String domainId) {

@@ -5,6 +5,7 @@ import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.Diversity;
+import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
@@ -139,6 +140,36 @@ class SwitchCapacityTest {
 
         assertRefused(otherRoute, "e");
         assertInstalled(sameRoute);
+    }
+
+    /** Flows of different queue classes, or from different domains, have different routes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_000})
+    void heapLimitsHopsButAdmitsFlowsThatShareRoute(int intervalMs) {
+        long heapBytes = 16 << 10;
+        int maxHopCount = FlowLimits.DOMAIN_HOPS.computeMaxFlowCount(heapBytes);
+        // After the Hellos, so that the parent admits every flow.
+        fixture.runForMs(2_000);
+        fixture.scheduler.setMaxHeapBytes(heapBytes);
+        List<FlowSpec> flows = IntStream.range(0, 4)
+                .mapToObj(index -> createFlow(1 + index, index < 2 ? "b" : "c", "e").toBuilder()
+                        .setPriority(7 * (index % 2))
+                        .build())
+                .toList();
+        flows.forEach(flow -> fixture.putFlow(flow, intervalMs));
+        fixture.runForMs(5_000);
+        List<FlowSpec> installed = flows.stream().filter(this::isInstalled).toList();
+        assertThat(installed).hasSize(maxHopCount).allMatch(fixture::deliversPacket);
+        flows.stream().filter(flow -> !isInstalled(flow)).forEach(flow -> assertRefused(flow, "e"));
+        FlowSpec sameRoute =
+                installed.get(0).toBuilder().setId("same-route").setPort(9).build();
+        fixture.putFlow(sameRoute, 3_000);
+        assertInstalled(sameRoute);
+
+        fixture.simulation.getOperator().deleteFlow(installed.get(1).getId());
+        fixture.runForMs(20_000);
+
+        assertThat(flows).filteredOn(this::isInstalled).hasSize(maxHopCount).allMatch(fixture::deliversPacket);
     }
 
     @Test

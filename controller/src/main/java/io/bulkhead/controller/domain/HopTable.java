@@ -261,7 +261,11 @@ final class HopTable {
             reports.addUnconfirmedRoute(hop.getRouteLabel());
             return;
         }
-        if (leg == null || !isValid(hop, leg) || isBroken(hop, leg) || routes.isKnownFailed(hop.getRouteLabel(), leg)) {
+        if (leg == null
+                || !isValid(hop, leg)
+                || isBroken(hop, leg)
+                || routes.isKnownFailed(hop.getRouteLabel(), leg)
+                || !admission.admitHop(leg)) {
             routes.failRoute(hop.getRouteLabel(), nowNs);
             return;
         }

@@ -104,7 +104,17 @@ final class SwitchAdmission {
         resources.releaseHold(flowKey);
     }
 
+    /** Returns whether the heap holds a further hop. A hold cannot tell whether its flow will need one. */
+    boolean admitHop(Leg leg) {
+        boolean hasHeap = resources.hasHeapForHops(1);
+        if (!hasHeap) {
+            recordRejectedHop(leg);
+        }
+        return hasHeap;
+    }
+
     void changeHopCount(Leg leg, int change) {
+        resources.changeHopCount(change);
         if (hopCountsByLeg.addTo(leg.getId(), change) + change == 0) {
             hopCountsByLeg.remove(leg.getId());
             sharingByLeg.remove(leg.getId());

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.domain;
 
 import io.bulkhead.controller.Environment;
+import io.bulkhead.model.FlowLimits;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.RuleId;
 import io.bulkhead.openflow.SwitchCapacity;
@@ -17,7 +18,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 
-/** The entries and meters that the switches have left for new paths. */
+/** The entries and meters that the switches have left for new paths, and the hops that the heap has left. */
 final class SwitchResources {
     /** How long a rejection stays in the alarm, and delays the next attempt of its flow. */
     static final long REJECTION_TIMEOUT_NS = 10_000_000_000L;
@@ -59,6 +60,7 @@ final class SwitchResources {
 
     private final Object2IntOpenHashMap<Resource> heldCounts = new Object2IntOpenHashMap<>();
     private IntFunction<Collection<IngressFlow>> flowsBySwitch = switchNumber -> List.of();
+    private int hopCount;
 
     SwitchResources(Environment environment) {
         this.environment = environment;
@@ -86,11 +88,23 @@ final class SwitchResources {
     }
 
     boolean areAllUnlimited() {
-        return capacities.isEmpty();
+        return capacities.isEmpty() && hasHeapForHops(PLAN_HEADROOM_COUNT);
+    }
+
+    void changeHopCount(int change) {
+        hopCount += change;
+    }
+
+    boolean hasHeapForHops(int count) {
+        long heapBytes = environment.getMaxHeapBytes();
+        return heapBytes == 0 || hopCount + count <= FlowLimits.DOMAIN_HOPS.computeMaxFlowCount(heapBytes);
     }
 
     /** The entries and the meter of a flow that has lost its paths stay reserved, so that no new flow preempts it. */
     boolean isAvailable(Resource resource, int count) {
+        if (resource.kind == Kind.HOPS && !hasHeapForHops(count)) {
+            return false;
+        }
         SwitchCapacity capacity = getCapacity(resource.switchNumber);
         // Whatever the cause of a rejection, the next search would find the same leg.
         if (resource.kind == Kind.SEGMENTS
@@ -146,7 +160,8 @@ final class SwitchResources {
     }
 
     boolean hasRoomForPlans(int switchNumber) {
-        return Arrays.stream(Kind.values())
-                .allMatch(kind -> kind.accessor.applyAsInt(getCapacity(switchNumber)) >= PLAN_HEADROOM_COUNT);
+        return hasHeapForHops(PLAN_HEADROOM_COUNT)
+                && Arrays.stream(Kind.values())
+                        .allMatch(kind -> kind.accessor.applyAsInt(getCapacity(switchNumber)) >= PLAN_HEADROOM_COUNT);
     }
 }

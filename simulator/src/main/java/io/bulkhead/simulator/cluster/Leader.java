@@ -67,6 +67,11 @@ final class Leader implements Environment {
     }
 
     @Override
+    public long getMaxHeapBytes() {
+        return scheduler.getMaxHeapBytes();
+    }
+
+    @Override
     public Settings getSettings() {
         return scheduler.getConditions().settings();
     }

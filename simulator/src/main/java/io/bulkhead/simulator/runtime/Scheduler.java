@@ -24,6 +24,7 @@ public final class Scheduler {
     private final SplittableRandom random;
     private final @Nullable Consumer<String> traceSink;
     private Conditions conditions = Conditions.FAST;
+    private long maxHeapBytes;
     private long nowNs;
     private long eventCount;
 
@@ -40,6 +41,15 @@ public final class Scheduler {
     /** Returns the number of events scheduled so far, which two runs of one seed must agree on. */
     public long getEventCount() {
         return eventCount;
+    }
+
+    /** Returns the heap limit that every controller of the model sees, or 0 for none. */
+    public long getMaxHeapBytes() {
+        return maxHeapBytes;
+    }
+
+    public void setMaxHeapBytes(long maxHeapBytes) {
+        this.maxHeapBytes = maxHeapBytes;
     }
 
     public Conditions getConditions() {
