@@ -11,6 +11,7 @@ import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
 import io.bulkhead.protocol.CounterRequest;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.ImpairedRoute;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.RouteCounters;
@@ -170,6 +171,12 @@ public final class RouteMonitor implements RouteTable.Listener {
             Route route = routes.findRoute(impaired.getRouteLabel());
             if (route != null) {
                 reportedImpairments.addReport(child, route, impaired.getCause(), nowNs);
+                // A region cannot probe a route that starts outside it, and sees the end of a loss only in packets.
+                if (impaired.getCause() == FlowHealth.Cause.PACKET_LOSS
+                        && child.isRegion
+                        && route.findDomainIndex(child.number) > 0) {
+                    checks.checkRoute(route, true, nowNs);
+                }
             }
         }
     }

@@ -1,0 +1,32 @@
+package io.bulkhead.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.runtime.Conditions;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LossRecoveryTest {
+    /** With regions, only the destination's sees the loss, and it cannot send a probe on the route. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idleFlowIsOkAgainAfterItsLossHasEnded(boolean hasRegions) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, hasRegions ? Map.of("a", "west", "c", "east", "e", "east") : Map.of(), "200 a c e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        fixture.dropPackets(true, wire -> wire.equals(fixture.getWire("c-e")) && fixture.scheduler.drawChance(0.2));
+        for (int count = 0; count < 1_000; count++) {
+            fixture.fabric.sendPacket(FlowKey.of(flow), (wires, outcome) -> {});
+            fixture.runForMs(20);
+        }
+        assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(FlowHealth.Cause.PACKET_LOSS);
+
+        fixture.runForMs(300_000);
+
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.OK);
+    }
+}
