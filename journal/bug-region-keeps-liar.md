@@ -4,11 +4,12 @@
 - **Symptom:** in 39 of the 400, the flow was still refused, or still in a blackhole, after 15 s. Without regions, none of 200 took more than 1.4 s.
 - **Causes:** after a loss the top group excluded the link before the observer for 3 s, even if every path needed it. The region's last resorts lapse after the same 3 s,
   so the next attempt took the same leg. Also, a loss makes both domains around it last resorts, and a region that needed one admitted all.
-- **Fix:** a flow avoids the links by which it entered and left the region only if it can (`SuspectLinks`). A region admits only the last resorts without which it has no legs.
+- **Fix:** a flow avoids the links by which it entered and left the region only if it can (`SuspectLinks`), and after a second loss
+  the pairs of ports. A region admits only the last resorts without which it has no legs.
   The refusal no longer calls a region faulty that only has a last resort.
 - **Failed attempt:** avoiding one of those links at a time. The flow alternated between two ports of the liar.
 - **Cost:** a flow on a lossy link between regions that has no other moves three times before it stays. A region's longer legs can use up the latency that
   another region needs; the flow is then refused until the last resort lapses.
-- **Still open:** 5 of 1,000 networks fail. In those traced, the region has no leg without the liar between the chosen ports, and the other path needs the same ports.
-  A region also keeps its own flow in a blackhole that forwards probes if the only other path leaves the region.
-- **Tests:** `RegionAvoidanceTest`. `flowLeavesAndEntersTheRegionAgain` is expected to fail.
+- **Still open:** 2 of 1,000 networks fail, and 13 take 2.2 to 3.8 s. In the failures, also of a sweep with ten flows, an endpoint is in the liar's region, and the other path
+  leaves that region and enters it again. They are not traced to the end.
+- **Tests:** `RegionAvoidanceTest`. `flowLeavesAndEntersTheRegionOfItsDestination` is expected to fail.

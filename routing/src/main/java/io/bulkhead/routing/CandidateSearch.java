@@ -6,6 +6,7 @@ import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
+import io.bulkhead.routing.Negotiation.Crossing;
 import io.bulkhead.routing.Negotiation.Options;
 import java.util.BitSet;
 import java.util.List;
@@ -38,6 +39,9 @@ final class CandidateSearch {
             if (domain != null) {
                 constraints = constraints.withoutDomain(domain.getNumber());
             }
+        }
+        for (Crossing crossing : options.avoidedCrossings()) {
+            constraints = constraints.withLowerBounds(crossing.domain(), demand.createExclusion(crossing));
         }
         ungroupedConstraints = constraints;
         hasGroupPaths = !related.groupPaths().isEmpty();

@@ -2,6 +2,7 @@ package io.bulkhead.routing;
 
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.routing.Negotiation.Crossing;
 
 /** A flow's specification, resolved against the parent's inventory. */
 record Demand(
@@ -54,6 +55,20 @@ record Demand(
     /** Returns the position of a leg in a matrix over the domain's port indexes and the endpoint index. */
     int getCell(int domain, int entryIndex, int exitIndex) {
         return entryIndex * (getEndpointIndex(domain) + 1) + exitIndex;
+    }
+
+    /** Returns the lower bounds that rule out {@code crossing}. */
+    int[] createExclusion(Crossing crossing) {
+        int domain = crossing.domain();
+        int entryIndex = crossing.entryLink() == Crossing.ENDPOINT
+                ? getEndpointIndex(domain)
+                : topology.exitIndexes[crossing.entryLink() ^ 1];
+        int exitIndex = crossing.exitLink() == Crossing.ENDPOINT
+                ? getEndpointIndex(domain)
+                : topology.exitIndexes[crossing.exitLink()];
+        int[] boundsUs = createMatrix(domain);
+        boundsUs[getCell(domain, entryIndex, exitIndex)] = Latency.UNREACHABLE;
+        return boundsUs;
     }
 
     int[] createMatrix(int domain) {

@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  * may use it at a time.
  */
 public final class Negotiation {
+    /** The way through {@code domain} from one directed link to another. {@link #ENDPOINT} stands for an end of the flow. */
+    public record Crossing(int domain, int entryLink, int exitLink) {
+        public static final int ENDPOINT = -1;
+    }
+
     /**
      * The caller must not change the arguments afterwards.
      *
@@ -30,6 +35,7 @@ public final class Negotiation {
             boolean singlePath,
             BitSet avoidedDomains,
             BitSet avoidedLinks,
+            List<Crossing> avoidedCrossings,
             boolean keepsReservations) {
         public Options(
                 List<PathRecord> heldPaths,
@@ -37,11 +43,13 @@ public final class Negotiation {
                 boolean singlePath,
                 BitSet avoidedDomains,
                 BitSet avoidedLinks) {
-            this(heldPaths, survivor, singlePath, avoidedDomains, avoidedLinks, false);
+            this(heldPaths, survivor, singlePath, avoidedDomains, avoidedLinks, List.of(), false);
         }
 
         boolean avoidsSameElements(Options other) {
-            return avoidedDomains.equals(other.avoidedDomains) && avoidedLinks.equals(other.avoidedLinks);
+            return avoidedDomains.equals(other.avoidedDomains)
+                    && avoidedLinks.equals(other.avoidedLinks)
+                    && avoidedCrossings.equals(other.avoidedCrossings);
         }
     }
 

@@ -70,9 +70,21 @@ class RegionAvoidanceTest {
 
     /** Between the ports of the shortest path the region has no leg without x, and both ports are on the other path too. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowLeavesAndEntersTheRegionAgain() {
         assertDeliveryWithin(4_000, createFixture(Behavior.SESSION_FLAP, "s c/a b x/t", "900 s a c b t; 20 a x b"));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowLeavesAndEntersTheRegionOfItsDestination() {
+        assertDeliveryWithin(
+                10_000,
+                createFixture(Behavior.SESSION_FLAP, "s b/a c d t x", "900 s c b t; 20 c a x d b; 385 t b; 684 x t"));
+    }
+
+    @Test
+    void flowOfTheRegionLeavesItToAvoidABlackhole() {
+        assertDeliveryWithin(4_000, createFixture(Behavior.SELECTIVE_BLACKHOLE, "s x t/c", "900 s c t; 20 s x t"));
     }
 
     /** The losses make t a last resort in its region, which is no fault of that region. */

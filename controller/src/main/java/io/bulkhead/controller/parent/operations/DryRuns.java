@@ -113,6 +113,7 @@ final class DryRuns implements Negotiator.Listener<DryRuns.DryRun> {
                 run.pairRefusal != null,
                 avoidedDomains.get(),
                 new BitSet(),
+                List.of(),
                 run.keepsReservations);
         negotiator.beginNegotiation(run, new Negotiation(run.spec, options, run.relatedPaths));
     }

@@ -4,6 +4,7 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.routing.Negotiation.Crossing;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -36,10 +37,11 @@ final class Avoidance {
     final boolean hasLateLastResort;
 
     private final List<BitSet> suspectLinkSets;
+    private final List<List<Crossing>> suspectCrossings;
 
     private int level;
 
-    /** The index in {@link #suspectLinkSets}. The last level is past its end, and avoids none. */
+    /** Counts through {@link #suspectLinkSets}, and then {@link #suspectCrossings}. The last level avoids none. */
     private int linkLevel;
 
     Avoidance(ParentContext parent, Implications implications, Flow flow, long nowNs) {
@@ -62,6 +64,7 @@ final class Avoidance {
                         lastResorts,
                         excludedLinks);
         suspectLinkSets = SuspectLinks.listAvoidedSets(flow, nowNs);
+        suspectCrossings = SuspectLinks.listAvoidedCrossings(flow, nowNs);
         for (Flow direction : flow.getDirections()) {
             direction.getPaths().forEach(this::avoidImpairment);
         }
@@ -136,12 +139,18 @@ final class Avoidance {
     }
 
     BitSet getAvoidedLinks() {
-        if (admitsSuspectLinks()) {
+        if (linkLevel >= suspectLinkSets.size()) {
             return excludedLinks;
         }
         BitSet avoided = (BitSet) excludedLinks.clone();
         avoided.or(suspectLinkSets.get(linkLevel));
         return avoided;
+    }
+
+    List<Crossing> getAvoidedCrossings() {
+        return linkLevel < suspectLinkSets.size() || admitsSuspectLinks()
+                ? List.of()
+                : suspectCrossings.get(linkLevel - suspectLinkSets.size());
     }
 
     BitSet getAvoidedDomains() {
@@ -177,7 +186,7 @@ final class Avoidance {
 
     void setAdmitsLastResorts(boolean admitsAll) {
         level = admitsAll ? getLastAvoidingLevel() + 1 : 0;
-        linkLevel = admitsAll ? suspectLinkSets.size() : 0;
+        linkLevel = admitsAll ? suspectLinkSets.size() + suspectCrossings.size() : 0;
     }
 
     boolean admitsLastResorts() {
@@ -185,7 +194,7 @@ final class Avoidance {
     }
 
     private boolean admitsSuspectLinks() {
-        return linkLevel == suspectLinkSets.size();
+        return linkLevel == suspectLinkSets.size() + suspectCrossings.size();
     }
 
     private boolean admitsAllDomains() {

@@ -146,7 +146,7 @@ public final class FailureHandler {
         implicateDomains(route, fromIndex, toIndex, nowNs);
         for (Path path : route.paths) {
             FailureHistory.blameDomains(path.flow, route, fromIndex, toIndex, nowNs);
-            if (!SuspectLinks.recordLoss(context.parent.topology(), path.flow, route, fromIndex, toIndex, nowNs)
+            if (!SuspectLinks.recordLoss(context.parent.topology(), path, route, fromIndex, toIndex, nowNs)
                     && toIndex > 0) {
                 FailureHistory.blameLink(path.flow, route.getPort(toIndex - 1), nowNs);
             }
@@ -217,7 +217,7 @@ public final class FailureHandler {
                         && impairment.health().getCause() == FlowHealth.Cause.PACKET_LOSS) {
                     SuspectLinks.recordLoss(
                             context.parent.topology(),
-                            path.flow,
+                            path,
                             route,
                             impairment.fromIndex(),
                             impairment.toIndex(),

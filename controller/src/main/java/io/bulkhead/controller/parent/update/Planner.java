@@ -98,6 +98,7 @@ final class Planner implements Negotiator.Listener<Update> {
                         ? update.avoidance.getAvoidedLinks()
                         : update.restoration.findOtherLinks(
                                 context.parent.topology().getLinkCount()),
+                update.restoration == null ? update.avoidance.getAvoidedCrossings() : List.of(),
                 FlowRules.canKeepReservations(flow));
         Negotiation negotiation = new Negotiation(
                 move == null ? update.spec : move.spec,

@@ -1,13 +1,17 @@
 package io.bulkhead.controller.parent.update;
 
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.Negotiation.Crossing;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -27,6 +31,11 @@ final class SuspectLinks {
 
     private BitSet allLinks = new BitSet();
     private BitSet commonLinks = new BitSet();
+
+    /** In the direction of the flow. */
+    private final Set<Crossing> crossings = new LinkedHashSet<>();
+
+    private boolean hasRepeatedLoss;
     private int lossCount;
     private long latestLossNs;
 
@@ -35,14 +44,14 @@ final class SuspectLinks {
      * if the regions have had their attempts.
      */
     static boolean recordLoss(
-            BoundaryTopology topology, Flow flow, Route route, int fromIndex, int toIndex, long nowNs) {
+            BoundaryTopology topology, Path path, Route route, int fromIndex, int toIndex, long nowNs) {
         BitSet links = IntStream.rangeClosed(fromIndex, toIndex)
                 .filter(index -> topology.isRegion(route.domains[index]))
                 .flatMap(index -> IntStream.of(index - 1, index))
                 .filter(index -> index >= 0 && index < route.links.length)
                 .map(route::getPort)
                 .collect(BitSet::new, BitSet::set, BitSet::or);
-        FlowTask task = FlowTask.of(flow);
+        FlowTask task = FlowTask.of(path.flow);
         SuspectLinks suspects = task.suspectLinks == null || nowNs - task.suspectLinks.latestLossNs > COUNT_LIFETIME_NS
                 ? new SuspectLinks()
                 : task.suspectLinks;
@@ -50,16 +59,48 @@ final class SuspectLinks {
             task.suspectLinks = null;
             return false;
         }
-        if (nowNs - suspects.latestLossNs > LIFETIME_NS || suspects.allLinks.isEmpty()) {
+        List<Crossing> crossings = IntStream.rangeClosed(fromIndex, toIndex)
+                .filter(index -> topology.isRegion(route.domains[index]))
+                .mapToObj(index -> getCrossing(path, route, index))
+                .toList();
+        suspects.hasRepeatedLoss = nowNs - suspects.latestLossNs <= LIFETIME_NS && !suspects.allLinks.isEmpty();
+        if (!suspects.hasRepeatedLoss) {
+            suspects.crossings.clear();
             suspects.allLinks = (BitSet) links.clone();
             suspects.commonLinks = links;
         } else {
             suspects.allLinks.or(links);
             suspects.commonLinks.and(links);
         }
+        suspects.crossings.addAll(crossings);
         suspects.latestLossNs = nowNs;
         task.suspectLinks = suspects;
         return true;
+    }
+
+    private static Crossing getCrossing(Path path, Route route, int index) {
+        int entryLink = index == 0 ? Crossing.ENDPOINT : route.links[index - 1];
+        int exitLink = index == route.links.length ? Crossing.ENDPOINT : route.links[index];
+        return path.direction == path.flow
+                ? new Crossing(route.domains[index], entryLink, exitLink)
+                : new Crossing(route.domains[index], reverseLink(exitLink), reverseLink(entryLink));
+    }
+
+    private static int reverseLink(int link) {
+        return link == Crossing.ENDPOINT ? link : link ^ 1;
+    }
+
+    /** Returns the crossings to avoid in successive searches, by region. One that loses packets again may have no other leg between the same ports. */
+    static List<List<Crossing>> listAvoidedCrossings(Flow flow, long nowNs) {
+        SuspectLinks suspects = FlowTask.of(flow).suspectLinks;
+        return suspects == null || !suspects.hasRepeatedLoss || nowNs - suspects.latestLossNs > LIFETIME_NS
+                ? List.of()
+                : suspects.crossings.stream()
+                        .collect(Collectors.groupingBy(Crossing::domain, TreeMap::new, Collectors.toList()))
+                        .values()
+                        .stream()
+                        .limit(MAX_COMMON_COUNT)
+                        .toList();
     }
 
     /**
