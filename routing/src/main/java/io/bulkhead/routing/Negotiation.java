@@ -126,11 +126,6 @@ public final class Negotiation {
         Objects.requireNonNull(planner).recordContention(residualKbps);
     }
 
-    /** Has the next round ask for every leg again. What the domains have said so far still counts. */
-    public void forgetHolds() {
-        Objects.requireNonNull(planner).forgetHolds();
-    }
-
     /**
      * After a refusal, raises the limits on rounds and on each domain's failures, or returns false if it has done so
      * before. The caller may then advance again, if nothing urgent waits: one domain can use up all the rounds.

@@ -210,13 +210,6 @@ final class Planner {
         }
     }
 
-    void forgetHolds() {
-        candidate = null;
-        answered = null;
-        // Asking for the same candidate again is no further attempt.
-        askCount--;
-    }
-
     boolean extendLimits() {
         if (maxRoundCount > MAX_ROUND_COUNT) {
             return false;

@@ -1,6 +1,5 @@
 package io.bulkhead.simulator;
 
-import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.TestNetworks.createFlow;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
@@ -16,13 +15,12 @@ import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.OperationCommand;
 import io.bulkhead.protocol.SetDrain;
 import io.bulkhead.simulator.cluster.Cluster;
-import io.bulkhead.simulator.cluster.CommandFilter;
+import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Operator;
 import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Scheduler;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -35,13 +33,11 @@ class RetryBacklogTest {
     private static final int FLOW_COUNT = 3_000;
     private static final int FLOW_KBPS = 16;
 
-    private final List<String> askedDomainIds = new ArrayList<>();
     private final Scheduler scheduler = new Scheduler(1, null);
     private Fabric fabric;
     private Operator operator;
     private String standbyLink;
     private String narrowEntryLink;
-    private String otherLink;
 
     @BeforeEach
     void installFlows() {
@@ -52,14 +48,9 @@ class RetryBacklogTest {
         standbyLink = builder.addLink(source, destination.get(1), 200, WIDE_KBPS, List.of());
         narrowEntryLink = builder.addLink(source, destination.get(0), 300, WIDE_KBPS, List.of());
         builder.addLink(destination.get(0), destination.get(1), 100, FLOW_KBPS / 2, List.of());
-        otherLink = builder.addLink(source, builder.addDomain("f", 1).get(0), 100, WIDE_KBPS, List.of());
-        CommandFilter recorder = new CommandFilter((domainId, commands) -> {
-            commands.getReservesList().forEach(reserve -> askedDomainIds.add(domainId));
-            return commands;
-        });
         // The checkers of a Simulation would take minutes for this many flows on one switch.
         fabric = new Fabric(scheduler, builder.build().withPlanBudget(0));
-        operator = new Cluster(scheduler, fabric, Map.of(), recorder, ParentMode.MODEL).getOperator();
+        operator = new Cluster(scheduler, fabric, Map.of(), DomainWrapper.NONE, ParentMode.MODEL).getOperator();
         scheduler.runFor(5 * SECOND_NS);
         IntStream.rangeClosed(1, FLOW_COUNT)
                 .mapToObj(port -> createFlow(port, FLOW_KBPS).toBuilder()
@@ -68,32 +59,13 @@ class RetryBacklogTest {
                         .build())
                 .forEach(operator::putFlow);
         scheduler.runFor(2 * SECOND_NS);
-        askedDomainIds.clear();
-    }
-
-    @Test
-    void flowToAnotherDomainIsRetriedBeforeMostOfTheBacklog() {
-        setDrained(otherLink, true);
-        FlowSpec other = createFlow(FLOW_COUNT + 1, FLOW_KBPS).toBuilder()
-                .setDestination(getEndpointId("f", 0))
-                .build();
-        operator.putFlow(other);
-        cutStandbyLink();
-        askedDomainIds.clear();
-
-        setDrained(otherLink, false);
-
-        assertThat(operator.findState(other.getId())).isEqualTo(FlowState.INSTALLED);
-        askedDomainIds.removeIf("a"::equals);
-        assertThat(askedDomainIds).hasSizeGreaterThan(FLOW_COUNT);
-        assertThat(askedDomainIds.indexOf("f")).isLessThan(FLOW_COUNT / 2);
     }
 
     /** Rounds take as long as on a saturated parent. Without the backlog the flow is in time. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void flowToTheSameDomainIsInstalledWithinTwoSeconds() {
-        setDrained(narrowEntryLink, true);
+    void flowThatFitsIsInstalledWithinTwoSeconds() {
+        setEntryDrained(true);
         FlowSpec narrow = createFlow(FLOW_COUNT + 1, FLOW_KBPS / 2).toBuilder()
                 .addDiversity(Diversity.LINK)
                 .build();
@@ -111,14 +83,14 @@ class RetryBacklogTest {
                 fast.settings(),
                 fast.domainSettings()));
 
-        setDrained(narrowEntryLink, false);
+        setEntryDrained(false);
 
         assertThat(operator.findState(narrow.getId())).isEqualTo(FlowState.INSTALLED);
     }
 
-    private void setDrained(String link, boolean isDrained) {
-        SetDrain change =
-                OperationsClient.createChange(new OperationsClient.Target(Element.Kind.LINK, link, null), isDrained);
+    private void setEntryDrained(boolean isDrained) {
+        SetDrain change = OperationsClient.createChange(
+                new OperationsClient.Target(Element.Kind.LINK, narrowEntryLink, null), isDrained);
         operator.sendRequest(
                 GatewayMessage.newBuilder()
                         .setCommand(OperationCommand.newBuilder().setSetDrain(change)),

@@ -19,9 +19,6 @@ final class PlanPacer {
     /** A domain can fail and change its own flows without end, so planning then goes on at its lowest rate. */
     private static final long MAX_YIELD_NS = 5_000 * Timing.MS;
 
-    /** Refused flows that may fit come before any plan. A domain can keep up their backlog too, so this limits the wait. */
-    private static final long MAX_RETRY_YIELD_NS = 20_000 * Timing.MS;
-
     // As a domain's answers slow down from the first of these delays to the second, the rate falls to its lowest.
     private static final long IDLE_DELAY_NS = 80 * Timing.MS;
     private static final long MAX_DELAY_NS = 200 * Timing.MS;
@@ -80,13 +77,12 @@ final class PlanPacer {
         return Math.min(Math.max(endNs, nowNs) + BUSY_CHANGE_INTERVAL_NS, nowNs + MAX_BACKLOG_NS);
     }
 
-    boolean mayPlan(boolean hasRetryBacklog, long nowNs) {
-        boolean isIdle = busyUntilNs < nowNs + MIN_BACKLOG_NS && !hasRetryBacklog && !failures.hasRecentFailure(nowNs);
+    boolean mayPlan(long nowNs) {
+        boolean isIdle = busyUntilNs < nowNs + MIN_BACKLOG_NS && !failures.hasRecentFailure(nowNs);
         if (isIdle || requestsBusyUntilNs >= nowNs + MIN_BACKLOG_NS) {
             yieldStartNs = nowNs;
         }
-        boolean hasWaited = nowNs - yieldStartNs > (hasRetryBacklog ? MAX_RETRY_YIELD_NS : MAX_YIELD_NS);
-        return (isIdle || hasWaited) && parent.deadlines().getMedianLagNs() < MAX_LAG_NS;
+        return (isIdle || isStarved(nowNs)) && parent.deadlines().getMedianLagNs() < MAX_LAG_NS;
     }
 
     private boolean isStarved(long nowNs) {

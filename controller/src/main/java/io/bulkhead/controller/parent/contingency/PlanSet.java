@@ -151,7 +151,7 @@ final class PlanSet implements RouteTable.Listener {
     }
 
     private void runStep(long nowNs) {
-        if (pacer.mayPlan(engine.hasRetryBacklog(), nowNs)) {
+        if (pacer.mayPlan(nowNs)) {
             attachDomains(nowNs);
             if (removeStaleEntries()) {
                 selectRisks(nowNs);
@@ -277,11 +277,9 @@ final class PlanSet implements RouteTable.Listener {
             return;
         }
         PlanBuilder largest = builders.getOrDefault(largestPlanId, builders.get(builders.firstLongKey()));
-        // Refused flows that may fit come before any plan, so it is then paced like the others.
-        int maxAttemptCount = engine.hasRetryBacklog() ? 0 : LARGEST_PLAN_ATTEMPT_COUNT;
         largest.startInitialAttempts(
                 Math.min(
-                        maxAttemptCount - largest.getAttemptCount(),
+                        LARGEST_PLAN_ATTEMPT_COUNT - largest.getAttemptCount(),
                         parent.getSettings().maxStartsPerStep()),
                 nowNs);
         // A domain can cause any number of changes, so they have priority for only a part of the allowance.

@@ -37,13 +37,6 @@ public abstract class Attempt {
 
     /** Empty unless it repairs a failure. */
     OptionalInt repairRank = OptionalInt.empty();
-    /** The rounds in a row that may hold capacity. Later ones are dry runs, until the domains agree. */
-    int maxHeldRoundCount = Integer.MAX_VALUE;
-
-    int heldRoundCount;
-
-    /** {@link #isDryRun} is set only because of {@link #maxHeldRoundCount}. */
-    boolean hasSuspendedHolds;
 
     /** The only legs that the domains should offer, if there are any. */
     List<Long> pinnedLegIds = List.of();

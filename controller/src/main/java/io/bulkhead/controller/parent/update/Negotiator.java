@@ -69,7 +69,6 @@ public final class Negotiator<T extends Attempt> {
     public void beginNegotiation(T attempt, Negotiation negotiation) {
         releaseHolds(attempt);
         attempt.negotiation = negotiation;
-        attempt.heldRoundCount = 0;
         searchable.add(attempt);
     }
 
@@ -162,36 +161,12 @@ public final class Negotiator<T extends Attempt> {
             sendRequests(attempt, ask, nowNs);
         } else if (step instanceof Step.Deferred) {
             deferred.add(attempt);
-        } else if (resumeHolds(attempt) && step instanceof Step.Agreed) {
-            searchable.add(attempt);
         } else {
             listener.onFinished(attempt, step, nowNs);
         }
     }
 
-    private void suspendHolds(T attempt) {
-        releaseHolds(attempt);
-        attempt.isDryRun = true;
-        attempt.hasSuspendedHolds = true;
-    }
-
-    /** Returns whether the holds were suspended. */
-    private boolean resumeHolds(T attempt) {
-        if (!attempt.hasSuspendedHolds) {
-            return false;
-        }
-        releaseHolds(attempt);
-        attempt.isDryRun = false;
-        attempt.hasSuspendedHolds = false;
-        attempt.heldRoundCount = 0;
-        Objects.requireNonNull(attempt.negotiation).forgetHolds();
-        return true;
-    }
-
     private void sendRequests(T attempt, Step.Ask ask, long nowNs) {
-        if (!attempt.isDryRun && attempt.heldRoundCount >= attempt.maxHeldRoundCount) {
-            suspendHolds(attempt);
-        }
         if (!attempt.isDryRun && !holdLinks(attempt, ask.directedLinks())) {
             Objects.requireNonNull(attempt.negotiation).recordContention(ledger.getResidualsKbps());
             searchable.addFirst(attempt);
@@ -213,7 +188,6 @@ public final class Negotiator<T extends Attempt> {
                 .setExcludesImpairedLinks(attempt.excludesImpairedLinks);
         attempt.repairRank.ifPresent(template::setRepairRank);
         attempt.pinnedLegIds.forEach(template::addPinnedLegIds);
-        attempt.heldRoundCount++;
         attempt.roundStartNs = nowNs;
         attempt.round = parent.rounds()
                 .beginRound(

@@ -7,11 +7,9 @@ import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.controller.parent.state.Route;
-import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.PathRecord;
-import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.Negotiation;
 import io.bulkhead.routing.Shortage;
 import io.bulkhead.routing.Step;
@@ -28,15 +26,6 @@ final class Planner implements Negotiator.Listener<Update> {
     /** Bounds the holds, and the work queued at each child. */
     private static final int MAX_ACTIVE_UPDATE_COUNT = 65_536;
 
-    /** Retries wait mostly for their rounds, so this many times {@code maxRetryCount} run while little else does. */
-    private static final int IDLE_RETRY_FACTOR = 3;
-
-    /** A proof costs as much as several attempts. During a backlog of retries, which each may succeed, few get one. */
-    private static final long BACKLOG_PROOF_INTERVAL_NS = 4 * Timing.MS;
-
-    private static final int BACKLOG_PROOF_BURST_COUNT = 128;
-
-    private final TokenBucket backlogProofs = new TokenBucket(BACKLOG_PROOF_BURST_COUNT, BACKLOG_PROOF_INTERVAL_NS);
     private final EngineContext context;
     private final TrustRegistry trust;
     private final ActiveUpdates updates;
@@ -57,8 +46,9 @@ final class Planner implements Negotiator.Listener<Update> {
     boolean startUpdates(long nowNs) {
         context.queue.restoreDeferredFlows();
         for (int count = 0; count < context.settings.maxStartsPerStep(); count++) {
-            Flow flow =
-                    updates.getCount() < MAX_ACTIVE_UPDATE_COUNT ? context.queue.poll(mayStartRetry(), nowNs) : null;
+            Flow flow = updates.getCount() < MAX_ACTIVE_UPDATE_COUNT
+                    ? context.queue.poll(updates.getRetryCount() < context.settings.maxRetryCount(), nowNs)
+                    : null;
             if (flow == null) {
                 return false;
             }
@@ -67,11 +57,6 @@ final class Planner implements Negotiator.Listener<Update> {
             }
         }
         return true;
-    }
-
-    private boolean mayStartRetry() {
-        int maxRetryCount = context.settings.maxRetryCount();
-        return updates.getRetryCount() < maxRetryCount || updates.getCount() < IDLE_RETRY_FACTOR * maxRetryCount;
     }
 
     /** Returns whether searches remain for the next step. */
@@ -124,8 +109,7 @@ final class Planner implements Negotiator.Listener<Update> {
         if (update.isDryRun) {
             negotiation.replayRefusal(update.earlierShortage);
         }
-        if (needsProof(update)
-                && (!context.retries.hasBacklog() || backlogProofs.tryAcquire(context.parent.getTimeNs()))) {
+        if (needsProof(update)) {
             negotiation.requestProof();
         }
         TopologyView outsideView = context.parent.network().findOutsideView();

@@ -69,7 +69,6 @@ final class RetryQueue {
     private final RetryCauses causes;
     private final PriorityQueue<Retry> backoffs = new PriorityQueue<>(BY_DUE_TIME);
     private final PriorityQueue<Retry> refusals = new PriorityQueue<>(BY_DUE_TIME);
-    private final DueRetries dueRefusals = new DueRetries();
 
     /** Those that have no cause yet, oldest first. */
     private List<Retry> waitingRetries = new ArrayList<>();
@@ -86,12 +85,6 @@ final class RetryQueue {
         causes = new RetryCauses(parent);
         nextScanNs = parent.getTimeNs();
         nextUnsubscribeNs = nextScanNs;
-    }
-
-    /** Returns whether more refused flows await an attempt than start within a few rounds. */
-    boolean hasBacklog() {
-        return refusals.size() + dueRefusals.getSize()
-                > 2 * parent.getSettings().maxRetryCount();
     }
 
     long getRetryCount() {
@@ -165,51 +158,34 @@ final class RetryQueue {
                     + Longs.constrainToRange(
                             waitingRetries.size() * SCAN_INTERVAL_PER_REFUSAL_NS, MIN_SCAN_INTERVAL_NS, MAX_DELAY_NS);
         }
-        while (hasDueRetry(backoffs, nowNs)) {
-            Retry retry = backoffs.remove();
-            if (reviewRetry(retry, nowNs)) {
-                startRetry(retry, nowNs);
-            }
-        }
+        scheduleDue(backoffs, Integer.MAX_VALUE, nowNs);
         // A liar can fail the flows that cross it so fast that the backlog never ends.
         if (!hasBacklog || nowNs - lastPassNs > MAX_BACKLOG_WAIT_NS) {
             lastPassNs = nowNs;
-            scheduleRefusals(nowNs);
+            scheduleDue(refusals, MAX_REFUSALS_PER_STEP, nowNs);
         }
     }
 
-    private static boolean hasDueRetry(PriorityQueue<Retry> retries, long nowNs) {
-        return !retries.isEmpty() && retries.element().dueNs <= nowNs;
-    }
-
-    private void scheduleRefusals(long nowNs) {
-        while (hasDueRetry(refusals, nowNs)) {
-            dueRefusals.add(refusals.remove());
-        }
-        List<Retry> selected = new ArrayList<>();
-        while (selected.size() < MAX_REFUSALS_PER_STEP && dueRefusals.getSize() > 0) {
-            Retry retry = dueRefusals.removeNext();
-            if (reviewRetry(retry, nowNs)) {
-                selected.add(retry);
+    private void scheduleDue(PriorityQueue<Retry> retries, int maxCount, long nowNs) {
+        long endCount = retryCount + maxCount;
+        while (retryCount < endCount && !retries.isEmpty() && retries.element().dueNs <= nowNs) {
+            Retry retry = retries.remove();
+            if (!reviewRetry(retry, nowNs)) {
+                continue;
             }
+            FlowTask task = FlowTask.of(retry.flow);
+            task.retry = null;
+            task.dueRetry = retry;
+            if (mayNeedReleasedDomain(retry.flow, Math.max(task.resumedNs, nowNs - MAX_RETURN_DELAY_NS))) {
+                task.isResumed = true;
+                task.resumedNs = nowNs;
+            }
+            retryCount++;
+            if (retry.flow.getState() == FlowState.REFUSED && task.failedUpdateCount > 1) {
+                log.setCause(retry.flow, ChangeCause.RETRY);
+            }
+            schedule.scheduleFlow(retry.flow);
         }
-        selected.sort(BY_DUE_TIME);
-        selected.forEach(retry -> startRetry(retry, nowNs));
-    }
-
-    private void startRetry(Retry retry, long nowNs) {
-        FlowTask task = FlowTask.of(retry.flow);
-        task.retry = null;
-        task.dueRetry = retry;
-        if (mayNeedReleasedDomain(retry.flow, Math.max(task.resumedNs, nowNs - MAX_RETURN_DELAY_NS))) {
-            task.isResumed = true;
-            task.resumedNs = nowNs;
-        }
-        retryCount++;
-        if (retry.flow.getState() == FlowState.REFUSED && task.failedUpdateCount > 1) {
-            log.setCause(retry.flow, ChangeCause.RETRY);
-        }
-        schedule.scheduleFlow(retry.flow);
     }
 
     /** Most such flows fit, so a trial, or a wait for other retries, would only delay them. */

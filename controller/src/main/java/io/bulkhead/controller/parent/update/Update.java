@@ -40,9 +40,6 @@ final class Update extends Attempt {
         }
     }
 
-    /** Most attempts of refused flows fail, and their holds keep the last capacity from the few flows that can use it. */
-    private static final int MAX_HELD_RETRY_ROUND_COUNT = 2;
-
     final Flow flow;
     final int generation;
 
@@ -126,11 +123,11 @@ final class Update extends Attempt {
                 : retry.shortage;
         avoidance = new Avoidance(parent, context.implications, flow, nowNs);
         isRetry = PlanningQueue.isRetry(flow);
-        boolean isLikelyToFail = flow.getState() == FlowState.REFUSED && task.failedUpdateCount > 0 && !task.isResumed;
-        if (isLikelyToFail) {
-            maxHeldRoundCount = MAX_HELD_RETRY_ROUND_COUNT;
-        }
-        setTrial(isLikelyToFail && (checksPlannedRefusal || flow.getCause() == ChangeCause.RETRY));
+        // Most retries fail, and their holds would keep the last capacity from the few flows that can use it.
+        setTrial((checksPlannedRefusal || flow.getCause() == ChangeCause.RETRY)
+                && flow.getState() == FlowState.REFUSED
+                && task.failedUpdateCount > 0
+                && !task.isResumed);
         task.isResumed = false;
     }
 

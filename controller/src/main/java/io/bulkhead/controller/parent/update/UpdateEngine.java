@@ -217,10 +217,6 @@ public final class UpdateEngine {
         return committer.isRepairing(nowNs);
     }
 
-    public boolean hasRetryBacklog() {
-        return context.retries.hasBacklog();
-    }
-
     public int getQueuedCount() {
         return context.queue.getSize();
     }

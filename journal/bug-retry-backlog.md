@@ -1,0 +1,40 @@
+# Flows that fit stay refused after a large blackhole
+
+**Open.** Found by the independent checker, in `wolders` `blackhole` and `covert-blackhole`.
+
+**Symptom.** 15 s after the compromise, 2 to 22 of about 6,700 refused flows fit in capacity that has been free for over 2 s. They are installed some seconds later.
+
+**Cause.** The parent has not finished its first pass of proofs by then. No wake-up is lost, and no budget of failed retries was exhausted. On one 32-core machine:
+
+| Seconds after the detection | Work |
+| --- | --- |
+| 0 to 6 | 25,000 flows move, and 7,500 are refused. |
+| 3 to 10 | Their first retries hold capacity, and nine in ten fail. |
+| 10 to 18 | Trials build proofs, at 3 to 4 ms on each of four replicas. That takes 20 cores or more. |
+
+A round takes 0.3 to 0.5 s meanwhile, and a flow that fits needs a trial and a real attempt of about four rounds each. Many flows whose trials succeed then
+want the same small remainder, and all can fail on each other's holds. In the simulator, where CPU time is free, the same work is over within 2 s.
+Of the refused flows, 75% end in one domain, but they make only 15% of the late successes.
+
+**Attempts.** Each number is the false refusals of one run. The host's contention varied. None was kept, since none is reliably better than no change.
+
+| Change | False refusals |
+| --- | --- |
+| None | 22, 2, 9 |
+| Plans yield to updates | 21, 11, 3 |
+| No proofs in a backlog | 0, 1, 22; with 1,536 retries at a time, 2 |
+| 1,536 retries at a time, and 250 proofs a second | 37, 0 |
+| A first retry is a trial | 56, 32, 18, 6 |
+| A: a refused flow holds capacity for two rounds at most, 1,536 retries, 250 proofs a second | 0, 11, 7, 5 |
+| B: A, end domains take turns, and plans wait for the backlog | 15, 319, 2, 122, 23, 0 |
+| C: B with a proof for every retry | 1, 17, 52 |
+| C with the compilers at the normal priority | 22, 16, 3 |
+| C, and a first retry in a backlog is a trial | 9, 69, 79, 45, 56, 2 |
+
+B is the commit "Try fair turns, shorter holds and fewer proofs in a backlog of retries". With 250 proofs a second, the simulator still retried 7,000 flows a second
+after 10 s; with all proofs, 500. More retries at a time only lengthen the rounds once the cores are busy.
+
+**Not tried.** Only the leader searches, as in 0.2.0, whose storm is half as long. One proof serves all flows behind the same cut. Successful trials that
+share a full link start their real attempts one at a time.
+
+**Test.** `RetryBacklogTest`, expected to fail.
