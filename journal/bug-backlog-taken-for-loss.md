@@ -46,3 +46,6 @@ loses all its packets and has no other path stays `degraded` and is not refused.
 
 **Still open.** A flow shows `degraded` after a backlog beyond its class's delay, or of over 450 ms in a domain without controllers (its test is expected to fail). Only a child that can read the
 saturated link reports it.
+
+A model-made tester also saw such a backlog make its honest domain `suspect`. Excusing a domain that reports a saturated link would let a blackhole evade detection for
+good, so that was not tried. `saturatedLinkMakesNoDomainSuspect` is expected to fail.

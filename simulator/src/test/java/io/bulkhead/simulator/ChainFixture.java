@@ -44,6 +44,7 @@ final class ChainFixture {
     private final Map<String, List<Switch>> switchesByDomain = new LinkedHashMap<>();
     private final Map<String, String> linkIds = new HashMap<>();
     private final Map<String, Integer> interiorLatenciesUs;
+    private final Map<String, Integer> interiorCapacitiesKbps = new HashMap<>();
     private int flowCount;
 
     /** A chain is a latency in microseconds, an optional capacity in kbit/s and SRLG, and the domains that such links join: "200/5000/duct a b e". */
@@ -92,6 +93,10 @@ final class ChainFixture {
             String[] words = chain.split(" ", -1);
             String[] numbers = (words[0] + "/1000000").split("/", -1);
             List<String> srlgs = numbers.length > 3 ? List.of(numbers[2]) : List.of();
+            // A chain of one domain sets the capacity of its interior link, and must precede the domain's other chains.
+            if (words.length == 2) {
+                interiorCapacitiesKbps.put(words[1], Integer.parseInt(numbers[1]));
+            }
             for (int index = 2; index < words.length; index++) {
                 Switch from = getOrAddDomain(builder, words[index - 1]).get(1);
                 Switch to = getOrAddDomain(builder, words[index]).get(0);
@@ -121,7 +126,7 @@ final class ChainFixture {
                             switches.get(0),
                             switches.get(1),
                             interiorLatenciesUs.getOrDefault(id, 100),
-                            1_000_000,
+                            interiorCapacitiesKbps.getOrDefault(id, 1_000_000),
                             List.of()));
             return switches;
         });

@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
@@ -7,8 +8,10 @@ import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LossRecoveryTest {
     /** With regions, only the destination's sees the loss, and it cannot send a probe on the route. */
@@ -24,6 +27,34 @@ class LossRecoveryTest {
             fixture.runForMs(20);
         }
         assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(FlowHealth.Cause.PACKET_LOSS);
+
+        fixture.runForMs(300_000);
+
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.OK);
+    }
+
+    @Test
+    void idleFlowIsOkAgainAfterAShortTotalLoss() {
+        assertRecoveryFromShortTotalLoss(Map.of());
+    }
+
+    /** The source's region sees no probe arrive, so its lower bound of the loss is loose by 3 s of probes. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void idleFlowIsOkAgainAfterAShortTotalLossInItsSourceRegion() {
+        assertRecoveryFromShortTotalLoss(Map.of("a", "west", "c", "west", "d", "west", "e", "east"));
+    }
+
+    /** A failed set-up throws no AssertionError. */
+    private static void assertRecoveryFromShortTotalLoss(Map<String, String> regionIds) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, regionIds, "200 a c d e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        fixture.dropPackets(true, wire -> wire.equals(fixture.getWire("c-d")));
+        for (int count = 0; fixture.getRecord(flow).getHealth().getCause() != FlowHealth.Cause.PACKET_LOSS; count++) {
+            checkState(count < 100, "the loss of %s packets was not found", count);
+            fixture.fabric.sendPacket(FlowKey.of(flow), (wires, outcome) -> {});
+            fixture.runForMs(200);
+        }
 
         fixture.runForMs(300_000);
 

@@ -1,10 +1,12 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.controller.Settings;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.TrustState;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Wire;
@@ -126,6 +128,26 @@ class QueueBacklogTest {
         fixture.fabric.setFrameFilter((wire, frame) -> !(wire.equals(congested) && isBulk(frame)));
 
         assertThat(fixture.measureMsUntil(() -> !fixture.isForwarding(flow))).isBetween(20_000L, 25_000L);
+    }
+
+    /** A liar can claim a saturated link too, so the claim does not excuse a domain. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void saturatedLinkMakesNoDomainSuspect() {
+        ChainFixture fixture = new ChainFixture("100/2000 b", "200 v b x", "200 w b y");
+        List.of("v", "w").forEach(source -> List.of("x", "y").forEach(target -> fixture.startFlow(source, target)));
+        FlowSpec expedited =
+                fixture.putFlow(fixture.createFlow("b", "b").setPriority(7).setBandwidthKbps(1_600), 500);
+        for (int count = 0; count < 3; count++) {
+            startExpeditedTraffic(fixture, expedited, 10_000);
+        }
+
+        Wire congested = fixture.getWire("b");
+        fixture.fabric.setFrameFilter((wire, frame) -> !(wire.equals(congested) && isBulk(frame)));
+        fixture.runForMs(5_000);
+
+        checkState(fixture.getParentMetric("bulkhead_failed_routes_total") == 0, "the link is not saturated");
+        assertThat(fixture.getTrustState("b")).isEqualTo(TrustState.HEALTHY);
     }
 
     /** A new route has 750 ms for its first probe, which bounds the time for which a liar can hold up a flow. */
