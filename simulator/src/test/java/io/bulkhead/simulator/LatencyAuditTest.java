@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,6 +96,31 @@ class LatencyAuditTest {
         fixture.runForMs(20_000);
 
         assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(FlowHealth.Cause.LATENCY_EXCEEDED);
+    }
+
+    @Test
+    void eachFlowOfASlowRouteShowsTheHealthOfItsOwnBound() {
+        ChainFixture fixture = new ChainFixture("200 a b");
+        FlowSpec tight = fixture.putFlow(fixture.createFlow("a", "b").setMaxLatencyUs(60_000), 500);
+        FlowSpec loose = fixture.putFlow(fixture.createFlow("a", "b").setMaxLatencyUs(200_000), 500);
+        fixture.fabric.setExtraLatency(fixture.getWire("a-b"), 80 * MILLISECOND_NS);
+        fixture.runForMs(20_000);
+        FlowSpec added = fixture.putFlow(fixture.createFlow("a", "b").setMaxLatencyUs(500_000), 1_000);
+        assertThat(listSlowFlows(fixture, tight, loose, added)).containsExactly(tight);
+
+        fixture.fabric.setExtraLatency(fixture.getWire("a-b"), 250 * MILLISECOND_NS);
+        fixture.runForMs(25_000);
+        assertThat(listSlowFlows(fixture, tight, loose, added)).containsExactly(tight, loose);
+
+        fixture.fabric.setExtraLatency(fixture.getWire("a-b"), 80 * MILLISECOND_NS);
+        fixture.runForMs(25_000);
+        assertThat(listSlowFlows(fixture, tight, loose, added)).containsExactly(tight);
+    }
+
+    private static List<FlowSpec> listSlowFlows(ChainFixture fixture, FlowSpec... flows) {
+        return Stream.of(flows)
+                .filter(flow -> fixture.getRecord(flow).getHealth().getCause() == FlowHealth.Cause.LATENCY_EXCEEDED)
+                .toList();
     }
 
     /** The audit discounts the spread of its samples, as that of queues and busy machines. */

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.detection;
 
 import com.google.common.collect.Iterables;
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
@@ -18,6 +19,7 @@ import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.ReplicaTime;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -270,10 +272,10 @@ public final class LatencyAuditor {
             slowRouteCount++;
             attribution.recordDelay(route, nowNs);
         }
-        if (measuredNs > boundNs && route.getImpairment() == null) {
-            failures.impairRoute(route, createImpairment(route));
-        } else if (quartileNs <= boundNs && isImpaired) {
+        if (quartileNs <= boundNs && isImpaired) {
             failures.clearImpairment(route);
+        } else if (isImpaired || (measuredNs > boundNs && route.getImpairment() == null)) {
+            failures.impairRoute(route, createImpairment(route, measuredNs, quartileNs));
         }
         return true;
     }
@@ -287,11 +289,22 @@ public final class LatencyAuditor {
                 .orElse(Long.MAX_VALUE);
     }
 
-    private static Impairment createImpairment(Route route) {
-        return new Impairment(SLOW_HEALTH, 0, route.links.length);
+    /** Keeps the previous latency while it is within the audit's range, so that noise changes no flow's health. */
+    private Impairment createImpairment(Route route, long minLatencyNs, long maxLatencyNs) {
+        long firstLegExcessUs = route.paths.stream()
+                .mapToLong(path ->
+                        findings.getFirstLegLatencyUs(path) - path.getRecord().getFirstLegLatencyUs())
+                .max()
+                .orElse(0);
+        Impairment previous = route.getImpairment();
+        long latencyUs = Longs.constrainToRange(
+                previous == null ? 0 : previous.measuredLatencyUs(),
+                firstLegExcessUs + LongMath.divide(minLatencyNs, NS_PER_US, RoundingMode.CEILING),
+                firstLegExcessUs + LongMath.divide(maxLatencyNs, NS_PER_US, RoundingMode.CEILING));
+        return new Impairment(SLOW_HEALTH, 0, route.links.length, latencyUs);
     }
 
     private static boolean isImpaired(Route route) {
-        return createImpairment(route).equals(route.getImpairment());
+        return route.getImpairment() != null && !route.isImpairedForAllPaths();
     }
 }

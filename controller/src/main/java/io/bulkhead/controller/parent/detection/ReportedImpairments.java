@@ -35,7 +35,7 @@ final class ReportedImpairments {
                         .build(),
                 index,
                 index);
-        if (route.getImpairment() == null || impairment.equals(route.getImpairment())) {
+        if (!route.isImpairedForAllPaths() || impairment.equals(route.getImpairment())) {
             entriesByLabel.put(route.label, new Entry(route, impairment, nowNs));
             failures.impairRoute(route, impairment);
         }

@@ -8,13 +8,24 @@ import io.bulkhead.protocol.FlowHealth;
  * @param health what its flows show until they have left it
  * @param fromIndex the index in {@link Route#domains} of the first domain that may be at fault
  * @param toIndex the same for the last.
+ * @param measuredLatencyUs if not 0, the route is only slow, and impairs the paths that exceed their bound with this latency after the first leg
  */
-public record Impairment(FlowHealth health, int fromIndex, int toIndex) {
+public record Impairment(FlowHealth health, int fromIndex, int toIndex, long measuredLatencyUs) {
     private static final int NO_INDEX = -1;
+
+    public Impairment(FlowHealth health, int fromIndex, int toIndex) {
+        this(health, fromIndex, toIndex, 0);
+    }
 
     /** For a fault that a child has found inside itself. That child avoids it, so searches need not avoid the child. */
     public static Impairment fromFinding(FlowHealth health) {
         return new Impairment(health, NO_INDEX, NO_INDEX);
+    }
+
+    boolean affectsPath(Path path) {
+        return measuredLatencyUs == 0
+                || path.getRecord().getFirstLegLatencyUs() + measuredLatencyUs
+                        > path.flow.getSpec().getMaxLatencyUs();
     }
 
     public boolean isFoundByChild() {

@@ -99,7 +99,10 @@ public final class Path {
     }
 
     public @Nullable Impairment findImpairment() {
-        return impairment != null || route == null ? impairment : route.impairment;
+        if (impairment != null || route == null) {
+            return impairment;
+        }
+        return route.impairment != null && route.impairment.affectsPath(this) ? route.impairment : null;
     }
 
     public static @Nullable Path findVersion(List<Path> paths, long version) {

@@ -350,6 +350,11 @@ public final class Route {
         this.silentObserverIndex = silentObserverIndex;
     }
 
+    /** A route that is only slow leaves some paths unimpaired, so any other impairment must replace that one. */
+    public boolean isImpairedForAllPaths() {
+        return impairment != null && impairment.measuredLatencyUs() == 0;
+    }
+
     public @Nullable Impairment getImpairment() {
         return impairment;
     }

@@ -57,7 +57,7 @@ final class ActivatedRoutes implements RouteVerifier.Listener<Route> {
             failures.failUnverifiedRoute(route, nowNs);
             return;
         }
-        if (hasLiveEnds && route.getImpairment() == null) {
+        if (hasLiveEnds && !route.isImpairedForAllPaths()) {
             impairRoute(route, nowNs);
         }
         verifier.verifyRoute(route, route, nowNs);

@@ -181,7 +181,7 @@ public final class FailureReports {
 
     void impairUnansweredRoutes(long nowNs) {
         unansweredRoutes.drainDue(nowNs, route -> {
-            if (querySequences.containsRow(route) && route.getImpairment() == null) {
+            if (querySequences.containsRow(route) && !route.isImpairedForAllPaths()) {
                 failures.impairRoute(route, LATE_REPORT);
             }
         });
