@@ -11,8 +11,9 @@ latency if it is outside the audit's range. Any other impairment replaces this o
 
 **Cost.** If a first leg is slow too, its excess counts for all flows of the route.
 
-**Not fixed.** On overloaded cores, the same tester saw 80 ms stay `ok` against a bound of 60 ms. By reading, the audit discounts four times the spread of its
-samples, and a late marker lowers each, so 5 ms of jitter suffices. Without the discount, queues and busy machines would move healthy flows.
-`LatencyAuditTest.findsDelayThatVariesWidely` is expected to fail for that reason.
+**Not fixed.** On overloaded cores, 80 ms stayed `ok` against a bound of 60 ms, for the tester and in one of two reruns. In the other, the first audit's samples were
+55 to 79 ms, with quartiles of 70 and 76. Late markers had lowered them, and the audit then discounted four times that spread as if queues had raised them, which left 44 ms.
+The upper half of the samples was as wide as the lower, so their skew does not tell the two apart; each ping's round trip would, but no domain reports it.
+`LatencyAuditTest.findsDelayThatVariesWidely` is expected to fail for the same discount.
 
-**Test.** `LatencyAuditTest.eachFlowOfASlowRouteShowsTheHealthOfItsOwnBound`.
+**Test.** `LatencyAuditTest.eachFlowOfASlowRouteShowsTheHealthOfItsOwnBound`. The tester's case passes in the rerun that found the delay.
