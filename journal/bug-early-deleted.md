@@ -15,13 +15,16 @@ boundary ports. If the next domain stopped before it had removed its hop, the de
 
 - A dead switch may never return, so a delete without paths does not keep `network apply` from removing its endpoint, and that removal completes it.
 - A Hello lists the pending removals. Otherwise the parent took them for flows that a new leader had lost, and kept their bandwidth free on every link of the domain.
+- A path that leaves by the switch's own boundary port keeps its capacity until its route has failed. A model-made tester found that a failure after the delete
+  was ignored, so the switch could never be removed. The domain now applies it, and a Hello asks again for one that it missed.
 
 **Rejected.** Waiting for the next domain's removal of its hop, which would let a transit domain keep another's deletes pending, and proves nothing while its own switch is disconnected.
 
 **Cost.** The delete of a flow whose ingress switch is dead stays `pending` until that switch returns or is removed, and counts against the flow limit until then.
-So does a later delete of the same ID. Two new fields in the children's messages.
+So does a later delete of the same ID. Three new fields in the children's messages.
 
 **Checker.** It no longer excuses a deleted flow's entry on a fenced switch. It now accepts a pending delete at quiescence while an ingress switch has no power.
 
-**Tests.** `EarlyDeleteTest.fencedSwitchDeliversNoDeletedFlowThroughItsOwnBoundaryPort` and `fenceFreesTheCapacityOfAPendingDelete`;
+**Tests.** `EarlyDeleteTest.fencedSwitchDeliversNoDeletedFlowThroughItsOwnBoundaryPort`, `fenceFreesTheCapacityOfAPendingDelete` and
+`failureOfTheRouteFreesAPendingDeleteThatLeavesByItsOwnBoundaryPort`;
 `NetworkChangeTest.removalOfADeadSwitchCompletesTheDeletesOfItsFlows`.

@@ -4,6 +4,9 @@ import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.domain.DomainUsage;
+import io.bulkhead.controller.parent.state.FlowRecords;
+import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.simulator.cluster.Group;
@@ -67,6 +70,44 @@ class EarlyDeleteTest {
         ingress.setIsolated(false);
         fixture.runForMs(10_000);
         assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.DELETED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void failureOfTheRouteFreesAPendingDeleteThatLeavesByItsOwnBoundaryPort(boolean hasRegion, boolean isSourceDown) {
+        ChainFixture fixture =
+                new ChainFixture(Conditions.FAST, hasRegion ? Map.of("a", "west", "b", "west") : Map.of(), "200 a b c");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "c").setSource(getEndpointId("a", 1)), 2_000);
+        fixture.fabric.getEndpointSwitch(flow.getSource()).getHost().setIsolated(true);
+        fixture.deleteFlow(flow, 8_000);
+        fixture.cutLink("a");
+        fixture.runForMs(8_000);
+        assertThat(listUsedPorts(fixture)).isNotEmpty();
+
+        if (isSourceDown) {
+            fixture.cluster.getGroup("a").injectFault(Group.Fault.KILL, 5 * SECOND_NS, true);
+        }
+        fixture.cutLink("a-b");
+        fixture.runForMs(30_000);
+
+        assertThat(listUsedPorts(fixture)).isEmpty();
+        assertThat(FlowRecords.readRecords(fixture.cluster.getGroup("parent").copyStore()))
+                .singleElement()
+                .satisfies(record -> {
+                    assertThat(record.getState()).isEqualTo(FlowState.PENDING);
+                    assertThat(record.getPathsCount() + record.getBrokenPathsCount())
+                            .isZero();
+                });
+    }
+
+    /** Returns the boundary ports that a change of the network may not remove from domain a. */
+    private static int[] listUsedPorts(ChainFixture fixture) {
+        return DomainUsage.read(
+                        DomainInventory.getDefaultInstance(),
+                        fixture.cluster.getGroup("a").copyStore())
+                .boundaryLinks()
+                .stream()
+                .toArray();
     }
 
     /** Only the region can see its switches. */

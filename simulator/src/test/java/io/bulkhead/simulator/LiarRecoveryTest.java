@@ -20,6 +20,7 @@ import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.runtime.Conditions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a liar has confirmed is checked when it is released. Flows from a to e cross b, or the slower c. */
 class LiarRecoveryTest {
@@ -215,6 +217,31 @@ class LiarRecoveryTest {
 
         assertThat(fixture.simulation.fabric().walkTables(reverse, false)).isNull();
         assertThat(fixture.isRoutedThrough(older, "b")).isTrue();
+    }
+
+    /** The region has admitted flows as if its link were wider, and its recovery waits for domain d. */
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "c"})
+    void regionWithLostDisksFindsItsOverbookedLinkAfterTheRecovery(String destination) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, Map.of("a", "west", "b", "west", "d", "west"), "200/100 a b", "200 b c", "200 b d");
+        Group region = fixture.cluster.getGroup("west");
+        fixture.cluster.changeParentInventory(
+                "west", inventory -> inventory.getBoundaryLinksBuilder(0).setCapacityKbps(200));
+        region.injectFault(Group.Fault.KILL, 0, false);
+        fixture.runForMs(5_000);
+        List<FlowSpec> flows = List.of(
+                fixture.putFlow(fixture.createFlow("a", destination), 1_000),
+                fixture.putFlow(fixture.createFlow("a", destination), 1_000));
+        assertThat(flows).allMatch(fixture::isForwarding);
+
+        fixture.cluster.changeParentInventory(
+                "west", inventory -> inventory.getBoundaryLinksBuilder(0).setCapacityKbps(100));
+        fixture.cluster.getGroup("d").injectFault(Group.Fault.KILL, 8_000 * MILLISECOND_NS, true);
+        region.loseDisks(false, 0);
+        fixture.runForMs(30_000);
+
+        assertThat(flows).map(fixture::isForwarding).containsExactly(true, false);
     }
 
     private static List<FlowSpec> overbookLink(ContainmentFixture fixture, Liar liar, int maxLatencyUs) {

@@ -101,6 +101,7 @@ final class CommandProcessor {
         for (int index = 0; index < commands.getRemovedFlowsCount(); index++) {
             flows.removeFlow(commands.getRemovedFlows(index));
         }
+        flows.removals.onRoutesFailed(commands.getFailedRoutesList());
         for (Hop hop : commands.getHopsList()) {
             if (hop.getRateKbps() > 0) {
                 failIfStale(hop.getRouteLabel(), nowNs);

@@ -4,12 +4,15 @@ import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REMOVALS;
 
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.replication.StoreContents;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The removed flows that their ingress switch may still forward. The parent keeps such a flow's delete pending, so
@@ -48,8 +51,11 @@ final class RemovalTable {
         if (flow.destination != null && !flow.isWithinOneSwitch()) {
             builder.setDestinationSwitch(flow.destination.getSwitchNumber());
         }
-        StoredRemoval removal = builder.build();
-        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REMOVALS, flow.key, removal));
+        logRemoval(builder.build());
+    }
+
+    private void logRemoval(StoredRemoval removal) {
+        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REMOVALS, removal.getFlowKey(), removal));
         awaitSwitch(removal);
     }
 
@@ -114,8 +120,34 @@ final class RemovalTable {
         }
     }
 
+    /** A path that leaves by its ingress switch's own boundary port needs its capacity only until its route has failed. */
+    void onRoutesFailed(List<Integer> labels) {
+        if (labels.isEmpty() || pendingRemovals.isEmpty()) {
+            return;
+        }
+        IntSet failedLabels = new IntOpenHashSet(labels);
+        Predicate<RetiringPathOrBuilder> hasFailed =
+                path -> path.getNeedsNoInteriorLink() && failedLabels.contains(path.getRouteLabel());
+        for (StoredRemoval removal : List.copyOf(pendingRemovals.values())) {
+            if (removal.getRetiringPathsList().stream().anyMatch(hasFailed)) {
+                StoredRemoval.Builder changed = removal.toBuilder();
+                changed.getRetiringPathsBuilderList().stream()
+                        .filter(hasFailed)
+                        .forEach(RetiringPath.Builder::clearNeedsNoInteriorLink);
+                logRemoval(changed.build());
+                pipeline.markAwaited();
+            }
+        }
+    }
+
     void addPendingRemovals(Hello.Builder hello) {
         hello.addAllPendingRemovals(pendingRemovals.keySet());
+        pendingRemovals.values().stream()
+                .flatMap(removal -> removal.getRetiringPathsList().stream())
+                .filter(RetiringPath::getNeedsNoInteriorLink)
+                .map(RetiringPath::getRouteLabel)
+                .distinct()
+                .forEach(hello::addPendingRemovalRoutes);
     }
 
     /** Answers the removal of a flow that is in no table, unless its confirmation is still to come. */

@@ -116,6 +116,7 @@ final class Synchronizer {
         DomainRecovery recovery = new DomainRecovery(context, child, session, hello);
         int hopCount = synchronizeHops(child, session, hello, recovery, nowNs);
         synchronizeFlows(child, session, recovery, nowNs);
+        repeatFailuresOfRemovals(hello, session);
         recovery.sendUnreadBandwidth();
         // Otherwise a child could keep the parent busy removing what it never had.
         int expectedCount = child.ingressFlows.size() + hopCount;
@@ -218,6 +219,16 @@ final class Synchronizer {
                     && !direction.isDeleteRequested()
                     && !StateRecovery.isUnsurveyed(direction)) {
                 synchronizeFlow(direction, statuses.get(direction.key), session, nowNs);
+            }
+        }
+    }
+
+    /** A group that is recovering cannot tell a failed route from one that it has lost. */
+    private void repeatFailuresOfRemovals(Hello hello, Session session) {
+        for (int label : hello.getPendingRemovalRoutesList()) {
+            Route route = routes.findRoute(label);
+            if (route == null ? !context.parent.counters().isRecovering() : route.isFailed()) {
+                session.getOutbox().addFailedRoutes(label);
             }
         }
     }
