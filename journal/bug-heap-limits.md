@@ -33,7 +33,8 @@ data in an old generation of 384 MiB; that is computed, not run.
 
 **Cost.** A domain that has more hops keeps them, but takes no new route until its heap is raised. No full-size run was repeated.
 
-**Test.** `SwitchCapacityTest.heapLimitsHopsButAdmitsFlowsThatShareRoute`.
+**Test.** `SwitchCapacityTest.heapLimitsHopsButAdmitsFlowsThatShareRoute`. On real processes with 64 MiB heaps and 8,800 routes into one domain, it took exactly its
+8,064 hops, and the other flows were refused as `no_capacity`. A first run beside a test suite on the same four cores timed out in the import.
 
 ## Still open
 
