@@ -17,6 +17,8 @@ boundary ports. If the next domain stopped before it had removed its hop, the de
 - A Hello lists the pending removals. Otherwise the parent took them for flows that a new leader had lost, and kept their bandwidth free on every link of the domain.
 - A path that leaves by the switch's own boundary port keeps its capacity until its route has failed. A model-made tester found that a failure after the delete
   was ignored, so the switch could never be removed. The domain now applies it, and a Hello asks again for one that it missed.
+- The same tester found that such a delete made its source's region slow, and so a last resort, for as long as it waited. A delete no longer counts against a region that has
+  confirmed its direction, or reported the switch as disconnected or fenced (`pendingDeleteMakesNoRegionSlow`).
 
 **Rejected.** Waiting for the next domain's removal of its hop, which would let a transit domain keep another's deletes pending, and proves nothing while its own switch is disconnected.
 

@@ -12,7 +12,9 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Host;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,6 +100,37 @@ class EarlyDeleteTest {
                     assertThat(record.getPathsCount() + record.getBrokenPathsCount())
                             .isZero();
                 });
+    }
+
+    /** Switch 1 of domain a has the boundary port. */
+    @ParameterizedTest
+    @CsvSource({"0, false, true", "0, true, true", "0, false, false", "1, false, true", "1, true, false"})
+    void pendingDeleteMakesNoRegionSlow(int switchIndex, boolean isReverse, boolean isFenced) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("a", "west", "b", "east"), "200 a b");
+        String silent = getEndpointId("a", switchIndex);
+        String other = getEndpointId("b", 1);
+        FlowSpec flow = fixture.putFlow(
+                fixture.createFlow("a", "b")
+                        .setSource(isReverse ? other : silent)
+                        .setDestination(isReverse ? silent : other)
+                        .setBidirectional(isReverse),
+                2_000);
+        fixture.fabric.getEndpointSwitch(silent).getHost().setIsolated(true);
+        if (isFenced) {
+            fixture.cutLink("a");
+        }
+        fixture.runForMs(15_000);
+
+        fixture.deleteFlow(flow, 0);
+
+        for (int sample = 0; sample < 20; sample++) {
+            fixture.runForMs(1_000);
+            assertThat(Objects.requireNonNull(fixture.cluster.getOperator().findOverview())
+                            .getAlarmsList())
+                    .noneMatch(
+                            alarm -> alarm.toString().toLowerCase(Locale.ROOT).contains("domain_slow"));
+        }
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.PENDING);
     }
 
     /** Returns the boundary ports that a change of the network may not remove from domain a. */

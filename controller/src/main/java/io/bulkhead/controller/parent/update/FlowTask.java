@@ -64,6 +64,9 @@ final class FlowTask implements Flow.Attachment {
     /** Of a direction: its domain may have lost its state, and has not read its switch. Only the next Hello counts. */
     boolean isIngressUnread;
 
+    /** The source has reported the ingress switch as disconnected or fenced, which explains a pending delete. */
+    boolean isIngressSilent;
+
     /** Of a direction, during a {@link StateRecovery}: the child without whose survey its paths are unknown. */
     @Nullable
     Child unsurveyedChild;

@@ -55,7 +55,10 @@ final class HealthTracker {
     /** Replaces what {@code domain}, which has an endpoint of {@code direction}, has found. */
     void setFinding(Flow direction, int domain, @Nullable FlowHealth health) {
         if (domain == direction.source.getDomain()) {
-            FlowTask.of(direction).sourceHealth = health;
+            FlowTask task = FlowTask.of(direction);
+            task.sourceHealth = health;
+            task.isIngressSilent = (task.isIngressSilent && direction.isDeleteRequested())
+                    || (health != null && health.getCause() == FlowHealth.Cause.INGRESS_SWITCH_DISCONNECTED);
         } else if (domain == direction.destination.getDomain()) {
             FlowTask.of(direction).destinationHealth = health;
         }

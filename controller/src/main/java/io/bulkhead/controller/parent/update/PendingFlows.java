@@ -80,7 +80,7 @@ final class PendingFlows {
         // A region that has handed the flow up has nothing to report until this group's update ends.
         if (source.isRegion
                 && task.update == null
-                && (flow.isDelegated() || flow.isDeleteRequested())
+                && (flow.isDeleteRequested() ? !flow.isRemoved() && !task.isIngressSilent : flow.isDelegated())
                 && !source.hasUnreachableDomain()
                 && nowNs - Math.max(source.getLastFlowStatusNs(), task.updateEndNs) > checkIntervalNs + congestionNs) {
             trust.markSlow(source.number, nowNs);

@@ -43,6 +43,7 @@ final class Retirer {
         if (!isAwaitingRemoval(direction)) {
             return;
         }
+        FlowTask.of(direction).isIngressSilent = true;
         if (direction.copyHeldPaths().stream()
                 .anyMatch(path -> path.getState() != PathState.DRAINING && path.getState() != PathState.PREPARING)) {
             paths.drainAllPaths(direction);
