@@ -125,11 +125,14 @@ final class ContainmentFixture {
 
     /** Makes the domain advertise and confirm 1 us between its ports. */
     void falsifyCosts(String domainId) {
-        Script script = compromiseDomain(domainId);
+        falsifyCosts(compromiseDomain(domainId));
+        runForMs(100);
+    }
+
+    static void falsifyCosts(Script script) {
         script.reportFilter = report -> lowerLatencies(report).build();
         script.sendReport(lowerLatencies(
                 Report.newBuilder().setCosts(script.helloReport.getCosts()).build()));
-        runForMs(100);
     }
 
     private static Report.Builder lowerLatencies(Report report) {

@@ -2,7 +2,6 @@ package io.bulkhead.controller.region;
 
 import com.google.common.primitives.Ints;
 import io.bulkhead.controller.parent.child.Child;
-import io.bulkhead.controller.parent.detection.DelayAttribution;
 import io.bulkhead.controller.parent.detection.LossAttribution;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
@@ -13,7 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Traces the losses and delays that a region's parent has observed to the region's own children. */
+/** Traces the losses that a region's parent has observed to the region's own children. */
 final class InheritedLosses {
     /** That of the parent's {@link LossAttribution}. */
     private static final long WINDOW_NS = 5_000 * Timing.MS;
@@ -22,7 +21,6 @@ final class InheritedLosses {
     private final InheritedRoutes routes;
     private final LossAttribution attribution;
     private final CulpritSets culpritSets;
-    private final DelayAttribution delays;
 
     /** By child: the losses of this window that it could have caused or invented. */
     private final int[] lossCounts;
@@ -41,7 +39,6 @@ final class InheritedLosses {
         this.context = context;
         this.routes = routes;
         this.attribution = attribution;
-        delays = new DelayAttribution(context.trust(), context.children());
         lossCounts = new int[context.topology().getDomainCount()];
         lossyRoutes = new Route[lossCounts.length];
         windowStartNs = context.environment().getTimeNs() - WINDOW_NS;
@@ -56,15 +53,6 @@ final class InheritedLosses {
         }
         if (commands.getIsAccused()) {
             blameChildren(nowNs);
-        }
-        for (int label : commands.getSlowRoutesList()) {
-            Route route = routes.findRoute(label);
-            if (route != null) {
-                delays.addFinding(route, nowNs);
-            }
-        }
-        if (commands.getIsAccusedOfDelay()) {
-            delays.blameCommonDomains("it is on every route that the group above found slower than claimed", nowNs);
         }
     }
 

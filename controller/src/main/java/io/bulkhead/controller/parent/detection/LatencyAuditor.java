@@ -139,7 +139,7 @@ public final class LatencyAuditor {
         this.children = children;
         this.failures = failures;
         this.trust = trust;
-        attribution = new DelayAttribution(trust, children);
+        attribution = new DelayAttribution(trust);
         probedNs = environment.getTimeNs();
         passStartNs = probedNs;
         pass = new AuditPass(List.of(), environment.getRandom());

@@ -39,7 +39,7 @@ public final class LossAttribution implements FailureHandler.LossListener {
     private final Int2ObjectMap<Losses> lossesByDomain = new Int2ObjectOpenHashMap<>();
 
     public LossAttribution(TrustRegistry trust, Children children) {
-        accusations = new RegionAccusations(children, commands -> commands.setIsAccused(true));
+        accusations = new RegionAccusations(children);
         this.trust = trust;
     }
 

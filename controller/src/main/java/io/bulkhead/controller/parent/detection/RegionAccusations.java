@@ -4,16 +4,12 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
-import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.LossNotice;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Arrays;
-import java.util.Objects;
-import java.util.function.Consumer;
 
 /**
- * Gives a region the chance to contain a lossy or slow domain of its own, before the whole region becomes suspect. The region
+ * Gives a region the chance to contain a lossy domain of its own, before the whole region becomes suspect. The region
  * cannot do that unaided: a loss in the last domain of its leg shows only in the next region's counters.
  */
 final class RegionAccusations {
@@ -27,23 +23,10 @@ final class RegionAccusations {
     private record Accusation(long timeNs, boolean isSecond) {}
 
     private final Children children;
-    private final Consumer<Commands.Builder> accuser;
     private final Int2ObjectMap<Accusation> accusationsByRegion = new Int2ObjectOpenHashMap<>();
 
-    /** {@code accuser} adds the accusation to a region's commands. */
-    RegionAccusations(Children children, Consumer<Commands.Builder> accuser) {
+    RegionAccusations(Children children) {
         this.children = children;
-        this.accuser = accuser;
-    }
-
-    /** Tells each region on {@code route} that the route is slower than claimed. */
-    void reportDelay(Route route) {
-        Arrays.stream(route.domains)
-                .distinct()
-                .mapToObj(children::getChild)
-                .filter(child -> child.isRegion && child.getSession() != null)
-                .forEach(child ->
-                        Objects.requireNonNull(child.getSession()).getOutbox().addSlowRoutes(route.label));
     }
 
     /** Tells each region from {@code route.domains[fromIndex]} to {@code domains[toIndex]} of a loss between those two. */
@@ -74,7 +57,7 @@ final class RegionAccusations {
             return false;
         }
         if (child.getSession() != null) {
-            accuser.accept(child.getSession().getOutbox());
+            child.getSession().getOutbox().setIsAccused(true);
         }
         boolean isTransit = route.getSourceDomain() != domain && route.domains[route.links.length] != domain;
         Accusation accusation = accusationsByRegion.get(domain);
