@@ -7,6 +7,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 - The fiber cut misses the 100 ms goal: see [The speed of an activation](activation-speed.md). One run at 26e96493 had an
   unexplained packet loss, which has not recurred.
+- In 0.4.0 the outage with a standby is [longer again](cost-of-bug-fixes.md): 280 ms at p99, against 221. It is not profiled.
 - A cut that comes with the crash of four leaders takes 4.4 s at p99, and one beside a churning domain 4.5 s.
 - Beside a paused domain a cut takes 5.6 s at p99 (4.6 s for 0.2.0), and the second of two cuts 6 s (2.3 s).
 - A cut while the parent is down takes 23 to 47 s at p99 (16 to 18 s for 0.2.0), and surviving standbys forward only after 2.4 s. It is not profiled.
@@ -31,7 +32,8 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 - A flow can show `deleted` because [a lying region says so](bug-early-deleted.md).
 - A flow stays `ok` although a switch with correct tables [drops its packets](bug-late-interior-findings.md), or although it is [above its latency bound](bug-latency-above-bound.md),
-  if all links of a switch are slow or the delay varies widely.
+  if all links of a switch are slow or the delay varies widely, as it seems to [on overloaded cores](bug-slow-route-degrades-every-flow.md).
+- An idle flow [stays `degraded`](bug-idle-route-stays-degraded.md) for over 900 s after a short total loss in its source's region.
 - A [repaired path can be shut](bug-repaired-path-shut.md) for up to 0.9 s after its repair.
 - Avoiding a switch with a full label table also excludes legs that could share its segments, so a false refusal is possible. So it is beside an overloaded region, and for the
   capacity of failed routes while the top group is down.
@@ -39,7 +41,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A region's repairs do not wait for [more urgent ones](bug-repair-order.md) of the top group, and a plan evicts at most 64 entries for a late one.
 - With three tiers and disk losses made frequent, 1 of 10,000 seeds failed. A region with old disks reported an obsolete refusal before it noticed
   its loss, and the top group then replaced a healthy path. See [Lost state](lost-state.md).
-- Five seeds with lost disks ended with an overbooked link or an excess reservation, and are not traced. In another, a flow that delivered nothing
+- Five seeds with lost disks ended with an overbooked link or an excess reservation, and no longer replay. [One cause](bug-overbooked-link-after-recovery.md) of that symptom is fixed. In another seed, a flow that delivered nothing
   stayed for 30 s on a region's child with `session_flap`.
 - If the top group and every child lose their state together, [nothing shows the loss](bug-unnoticed-parent-loss.md).
 
@@ -49,7 +51,8 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - [Fragmented datagrams](bug-fragments-lost-while-ok.md) are dropped, and [unpadded frames](bug-unpadded-frames.md) can overload a link.
 - Meters round up, and no ledger reserves the excess: 1 kbit/s for each flow, and 2 kbit/s for each route.
 - The [drain time](bug-move-drops-queued-packets.md) counts at most 10 s of a path's latency.
-- A [backlog](bug-backlog-taken-for-loss.md) of over 750 ms fails a new route's probe. One beyond its class's delay, or in a domain without controllers, shows as loss.
+- A [backlog](bug-backlog-taken-for-loss.md) of over 750 ms fails a new route's probe. One beyond its class's delay, or in a domain without controllers, shows as loss,
+  and one at a saturated link can make an honest domain `suspect`.
 
 ## Containment
 
@@ -59,13 +62,16 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A working path that its lying source has [denied](denied-paths.md) is removed before its replacement. On a slow machine that can be over 2 s after the
   release, which is a violation. One of 11 runs of `region-forge`, on a much slower machine, removed 41 paths late and ended with 633 false refusals. It is untraced.
 - A liar's false shared SRLGs can get other members of a [diversity group](flow-rules.md) refused.
-- A flow does not [get around a liar](bug-region-keeps-liar.md) if it must leave the liar's region and enter it again. In a sweep of small three-tier networks, 5 of 1,000 flows were still down after 15 s.
+- A flow with an endpoint in a liar's region may not [get around the liar](bug-region-keeps-liar.md) if it must leave that region and enter it again. In a sweep of small three-tier networks, 2 of 1,000 flows were still down after 15 s.
+- One domain's hidden latency [makes its whole region suspect](bug-hidden-latency-blames-region.md).
+- After a release, a region that has ignored `domain` diversity is [not found](bug-wrong-legs-after-release.md).
 - `bulkhead upgrade` is untested in an external carrier's directory. The cost of a tip's third signature, of secret probes and of the faster latency audit is not measured at full size.
 
 ## Operations
 
 - Loss inside a domain is found slowly: about 1 minute at 10%, and 10 minutes at 1%.
-- [Admission](bug-heap-limits.md) covers neither transit routes nor the heaps of a region's domains.
+- After a failover of the top group, [admission](bug-heap-limits.md) ignores the heaps of a region's domains until that region has a session. Only its domains' limits bound the routes that a region inherits.
+- The API has no conditional release, so the [console](bug-console.md) can clear evidence that arrives during its request.
 - A group waits if [the peer that recorded a stop](bug-stop-record-lost.md) crashes, and a lying parent replica can [keep a restarted one from recovering](bug-liar-blocks-recovery.md).
 - Losing the directories of the parent, of every gateway and of every child revives the tokens that were revoked after the backup.
 - An overloaded network [never settled](../docs/scaling.md) in release 0.2.0. Those runs were not repeated.
@@ -83,8 +89,9 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 ## Refusals and large blackholes
 
-- `wolders` `blackhole` and `covert-blackhole` fail the checks with 6 to 27 false refusals. Those examined lack a standby. Retries were still running 8 s after the last
-  change, while plans took 46% of the controller's thread and refusal proofs most of the workers' time. With planning slowed during retries, 11 remained. A task for each deferred search left 13, and was dropped.
+- `wolders` `blackhole` and `covert-blackhole` fail the checks with 6 to 27 false refusals, and with 2 to 22 in 0.4.0. The cause is a [backlog of retries](bug-retry-backlog.md),
+  which no attempt has reliably shortened.
+- One of three runs of `wolders` `fiber-cut` on 0.4.0 had [one false refusal during the run](cost-of-bug-fixes.md). It is not traced.
 - On busy machines, single runs of `regions-large` ended with false refusals: 1,832 in `parent-down`, and 12 in `region-censor`. `cut-compromised` had 38 paths above their bound.
   `region-forge` ended with 2,633 on an idle machine.
 - A blackhole's routes are shut after 1.0 to 1.4 s, but the flows are moved or refused only after 5.6 s at p99, and 10 s beside a fiber cut. The target is 1 s. A whole domain has no plan.
@@ -119,6 +126,6 @@ Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows w
 ## Seeds, soaks and reviews
 
 - 9 of 300,000 seeds fail at f23308d7, 8 of them with three tiers. [Simulator coverage](simulator-coverage.md#open-failures) lists them, and the open faults
-  of earlier sweeps.
+  of earlier sweeps, as of 0.3.0.
 - No soak has run above 1,500 flows, with regions, or for more than 50 minutes.
 - The last round of the [containment review](containment-review-3.md) found nothing, but it only read the latest changes.

@@ -72,6 +72,9 @@ twelve seeds at once showed that in a minute: each list had a refused bidirectio
 
 ## Open failures
 
+This is the state at release 0.3.0. Since then, [early deletes](bug-early-deleted.md), [legs through a liar](bug-region-keeps-liar.md), the [stalled session](bug-session-stall.md),
+[wrong first legs](bug-wrong-legs-after-release.md) and an [overbooked link](bug-overbooked-link-after-recovery.md) have been traced, and fixed in whole or in part.
+
 9 of 300,000 new seeds fail at f23308d7. None is traced to its root, so some may be faults of the checker. A seed's first digit gives its mode: 1 for
 two tiers, 2 for `--tiers 3`, and 3 for `--parent liar`. Replay a seed at its commit: most changes to the controllers change its schedule.
 
