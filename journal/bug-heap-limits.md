@@ -38,6 +38,5 @@ data in an old generation of 384 MiB; that is computed, not run.
 
 ## Still open
 
-- The reports are not stored. In a new generation of the top group, only the region's limit applies until that region has a session.
 - Only its domains' limits bound the routes that a region inherits.
 - No run has reached the flow limit with plans.

@@ -2,6 +2,7 @@ package io.bulkhead.simulator;
 
 import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowLimits;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Domain a reports a heap that holds only a few flows. */
 class HeapLimitTest {
@@ -53,6 +56,31 @@ class HeapLimitTest {
         assertThat(checkFlows(fixture, "a", 1)).isEqualTo(Outcome.Code.ACCEPTED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, a, parent", "true, a, west", "true, west, parent"})
+    void newLeaderKeepsTheLimitOfAnAbsentChild(boolean hasRegions, String absentGroup, String restartedGroup) {
+        ContainmentFixture fixture = createFixture(hasRegions ? REGION_IDS : Map.of());
+        fixture.simulation.cluster().getGroup(absentGroup).injectFault(Group.Fault.KILL, SECONDS.toNanos(60), true);
+        fixture.simulation.cluster().getGroup(restartedGroup).injectFault(Group.Fault.KILL, 0, false);
+        fixture.runForMs(10_000);
+
+        assertThat(checkFlows(fixture, "a", MAX_FLOW_COUNT + 1)).isEqualTo(Outcome.Code.FLOW_LIMIT);
+        assertThat(checkFlows(fixture, "a", MAX_FLOW_COUNT)).isEqualTo(Outcome.Code.ACCEPTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, a", "true, west"})
+    void raisedHeapReplacesTheStoredLimit(boolean hasRegions, String absentGroup) {
+        ContainmentFixture fixture = createFixture(hasRegions ? REGION_IDS : Map.of());
+        reportHeap(fixture, 2 * HEAP_BYTES);
+        fixture.simulation.cluster().getGroup(absentGroup).injectFault(Group.Fault.KILL, SECONDS.toNanos(60), true);
+        fixture.simulation.cluster().getGroup("parent").injectFault(Group.Fault.KILL, 0, false);
+        fixture.runForMs(10_000);
+
+        assertThat(checkFlows(fixture, "a", 2 * MAX_FLOW_COUNT + 1)).isEqualTo(Outcome.Code.FLOW_LIMIT);
+        assertThat(checkFlows(fixture, "a", 2 * MAX_FLOW_COUNT)).isEqualTo(Outcome.Code.ACCEPTED);
+    }
+
     @Test
     void regionCannotLimitTheFlowsOfAnother() {
         ContainmentFixture fixture = createFixture(REGION_IDS);
@@ -85,12 +113,16 @@ class HeapLimitTest {
 
     private static ContainmentFixture createFixture(Map<String, String> regionIds) {
         ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1), regionIds);
+        reportHeap(fixture, HEAP_BYTES);
+        return fixture;
+    }
+
+    private static void reportHeap(ContainmentFixture fixture, long heapBytes) {
         fixture.liar.getScript("a").helloFilter = message -> message.toBuilder()
-                .setHello(message.getHello().toBuilder().setMaxHeapBytes(HEAP_BYTES))
+                .setHello(message.getHello().toBuilder().setMaxHeapBytes(heapBytes))
                 .build();
         fixture.simulation.cluster().getGroup("a").closeConnections();
         fixture.runForMs(3_000);
-        return fixture;
     }
 
     /** Returns the outcome of the last flow in a dry run. */

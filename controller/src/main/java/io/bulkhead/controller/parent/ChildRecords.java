@@ -6,11 +6,13 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.protocol.ChildRecord;
+import io.bulkhead.protocol.MemberLimitRecord;
 import io.bulkhead.protocol.Welcome;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryFilter;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * What each child may have seen of this group's log. A child logs the log position in its Commands, and rejects a Welcome
@@ -41,6 +43,8 @@ final class ChildRecords {
                     ChildRecord.parser(),
                     store.getTable(LogBatch.CHILD_TABLE).getOrDefault(child.number, ByteString.EMPTY));
             records[child.number] = stored;
+            child.setMaxHeapBytes(stored.getMaxHeapBytes());
+            child.memberLimits.loadRecords(stored.getMemberLimitsList());
             if (!stored.hasMaxLogPosition()) {
                 putRecord(child, stored.toBuilder().setMaxLogPosition(counters.getCommittedPosition()));
             }
@@ -74,17 +78,31 @@ final class ChildRecords {
         return currentChildren.get(child.number) ? counters.getCommittedPosition() : 0;
     }
 
-    void onSessionOpened(Child child) {
+    void onSessionOpened(Child child, long maxHeapBytes) {
+        child.setMaxHeapBytes(maxHeapBytes);
+        if (records[child.number].getMaxHeapBytes() != maxHeapBytes) {
+            putRecord(child, records[child.number].toBuilder().setMaxHeapBytes(maxHeapBytes));
+        }
         if (records[child.number].hasMaxLogPosition()) {
             putRecord(child, records[child.number].toBuilder().clearMaxLogPosition());
             batch.runAfterCommit(() -> currentChildren.set(child.number));
         }
     }
 
+    void writeMemberLimits(Child child, long nowNs) {
+        List<MemberLimitRecord> limits = child.memberLimits.takeChangedRecords(nowNs);
+        if (limits != null) {
+            putRecord(
+                    child, records[child.number].toBuilder().clearMemberLimits().addAllMemberLimits(limits));
+        }
+    }
+
     /** Makes {@code child} accept the next Welcome. Each child has its own term, so a false {@code claimedTerm} affects no other. */
     void overrideRejection(Child child, long claimedTerm) {
         long nextTerm = Math.max(getTerm(child), Math.min(claimedTerm, MAX_CLAIMED_TERM) + 1);
-        putRecord(child, ChildRecord.newBuilder().setTermOffset(nextTerm - term).setMaxLogPosition(Long.MAX_VALUE));
+        putRecord(
+                child,
+                records[child.number].toBuilder().setTermOffset(nextTerm - term).setMaxLogPosition(Long.MAX_VALUE));
     }
 
     private void putRecord(Child child, ChildRecord.Builder record) {

@@ -362,9 +362,8 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     private void openSession(Connection<ParentMessage> connection, Peer peer, Hello hello, long nowNs) {
         Child child = peer.child;
-        records.onSessionOpened(child);
+        records.onSessionOpened(child, hello.getMaxHeapBytes());
         Session session = new Session(connection, hello.getChildTerm(), peer.welcomedNs, nowNs);
-        child.setMaxHeapBytes(hello.getMaxHeapBytes());
         child.setSession(session);
         shortenWarmUp(
                 children.getAll().stream()
@@ -415,6 +414,10 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
                 trust.markSlow(child.number, nowNs);
             }
         }
+    }
+
+    void writeMemberLimits(long nowNs) {
+        children.getAll().forEach(child -> records.writeMemberLimits(child, nowNs));
     }
 
     void sendMessages(long nowNs) {

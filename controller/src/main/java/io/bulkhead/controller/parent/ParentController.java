@@ -270,6 +270,7 @@ public final class ParentController implements Controller {
             batch.runAfterCommit(() -> feed.append(published, purgedSequence));
         }
         access.step(isBusy || engine.isRepairing(nowNs));
+        childSessions.writeMemberLimits(nowNs);
         context.counters().writeChanges(batch);
         batch.append();
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One domain or region below this parent, across its sessions. */
 public final class Child {
-    /** Assumed until a child has had a session. The serial collector keeps a survivor space of the 512 MiB empty. */
+    /** Assumed until a child's first session. The serial collector keeps a survivor space of the 512 MiB empty. */
     private static final long DEFAULT_DOMAIN_HEAP_BYTES = 496L << 20;
 
     private static final long DEFAULT_REGION_HEAP_BYTES = 2048L << 20;
