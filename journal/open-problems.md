@@ -70,7 +70,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 ## Operations
 
 - Loss inside a domain is found slowly: about 1 minute at 10%, and 10 minutes at 1%.
-- After a failover of the top group, [admission](bug-heap-limits.md) ignores the heaps of a region's domains until that region has a session. Only its domains' limits bound the routes that a region inherits.
+- Admission assumes the unit's heap for a child of which it has [no record](bug-limit-of-absent-child.md). Only its domains' [limits](bug-heap-limits.md) bound the routes that a region inherits.
 - The API has no conditional release, so the [console](bug-console.md) can clear evidence that arrives during its request.
 - A group waits if [the peer that recorded a stop](bug-stop-record-lost.md) crashes, and a lying parent replica can [keep a restarted one from recovering](bug-liar-blocks-recovery.md).
 - Losing the directories of the parent, of every gateway and of every child revives the tokens that were revoked after the backup.
