@@ -117,6 +117,22 @@ class LatencyAuditTest {
         assertThat(listSlowFlows(fixture, tight, loose, added)).containsExactly(tight);
     }
 
+    /** Flow "far" exceeds its bound only by the sum of both delays, and "near" starts at the exit switch. */
+    @Test
+    void slowFirstLegCountsOnlyForItsOwnFlows() {
+        ChainFixture fixture = new ChainFixture("200 a b");
+        FlowSpec far = fixture.putFlow(fixture.createFlow("a", "b"), 500);
+        FlowSpec near =
+                fixture.putFlow(fixture.createFlow("a", "b").setSource(NetworkBuilder.getEndpointId("a", 1)), 500);
+        assertThat(fixture.getRouteLabel(near)).isEqualTo(fixture.getRouteLabel(far));
+
+        fixture.fabric.setExtraLatency(fixture.getWire("a"), 30 * MILLISECOND_NS);
+        fixture.fabric.setExtraLatency(fixture.getWire("a-b"), 35 * MILLISECOND_NS);
+        fixture.runForMs(80_000);
+
+        assertThat(listSlowFlows(fixture, far, near)).containsExactly(far);
+    }
+
     private static List<FlowSpec> listSlowFlows(ChainFixture fixture, FlowSpec... flows) {
         return Stream.of(flows)
                 .filter(flow -> fixture.getRecord(flow).getHealth().getCause() == FlowHealth.Cause.LATENCY_EXCEEDED)

@@ -291,17 +291,20 @@ public final class LatencyAuditor {
 
     /** Keeps the previous latency while it is within the audit's range, so that noise changes no flow's health. */
     private Impairment createImpairment(Route route, long minLatencyNs, long maxLatencyNs) {
-        long firstLegExcessUs = route.paths.stream()
-                .mapToLong(path ->
-                        findings.getFirstLegLatencyUs(path) - path.getRecord().getFirstLegLatencyUs())
-                .max()
-                .orElse(0);
+        Map<Long, Long> excessUsByFirstLegId = new LinkedHashMap<>();
+        for (Path path : route.paths) {
+            long excessUs =
+                    findings.getFirstLegLatencyUs(path) - path.getRecord().getFirstLegLatencyUs();
+            if (excessUs > 0) {
+                excessUsByFirstLegId.put(path.getRecord().getFirstLegId(), excessUs);
+            }
+        }
         Impairment previous = route.getImpairment();
         long latencyUs = Longs.constrainToRange(
                 previous == null ? 0 : previous.measuredLatencyUs(),
-                firstLegExcessUs + LongMath.divide(minLatencyNs, NS_PER_US, RoundingMode.CEILING),
-                firstLegExcessUs + LongMath.divide(maxLatencyNs, NS_PER_US, RoundingMode.CEILING));
-        return new Impairment(SLOW_HEALTH, 0, route.links.length, latencyUs);
+                LongMath.divide(minLatencyNs, NS_PER_US, RoundingMode.CEILING),
+                LongMath.divide(maxLatencyNs, NS_PER_US, RoundingMode.CEILING));
+        return new Impairment(SLOW_HEALTH, 0, route.links.length, latencyUs, excessUsByFirstLegId);
     }
 
     private static boolean isImpaired(Route route) {

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.state;
 
 import io.bulkhead.protocol.FlowHealth;
+import java.util.Map;
 
 /**
  * Evidence against a route or a path that does not justify shutting it.
@@ -9,12 +10,14 @@ import io.bulkhead.protocol.FlowHealth;
  * @param fromIndex the index in {@link Route#domains} of the first domain that may be at fault
  * @param toIndex the same for the last.
  * @param measuredLatencyUs if not 0, the route is only slow, and impairs the paths that exceed their bound with this latency after the first leg
+ * @param excessUsByFirstLegId the excess latency that the source domain has found on first legs of a slow route
  */
-public record Impairment(FlowHealth health, int fromIndex, int toIndex, long measuredLatencyUs) {
+public record Impairment(
+        FlowHealth health, int fromIndex, int toIndex, long measuredLatencyUs, Map<Long, Long> excessUsByFirstLegId) {
     private static final int NO_INDEX = -1;
 
     public Impairment(FlowHealth health, int fromIndex, int toIndex) {
-        this(health, fromIndex, toIndex, 0);
+        this(health, fromIndex, toIndex, 0, Map.of());
     }
 
     /** For a fault that a child has found inside itself. That child avoids it, so searches need not avoid the child. */
@@ -24,7 +27,10 @@ public record Impairment(FlowHealth health, int fromIndex, int toIndex, long mea
 
     boolean affectsPath(Path path) {
         return measuredLatencyUs == 0
-                || path.getRecord().getFirstLegLatencyUs() + measuredLatencyUs
+                || path.getRecord().getFirstLegLatencyUs()
+                                + excessUsByFirstLegId.getOrDefault(
+                                        path.getRecord().getFirstLegId(), 0L)
+                                + measuredLatencyUs
                         > path.flow.getSpec().getMaxLatencyUs();
     }
 
