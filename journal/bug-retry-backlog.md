@@ -30,6 +30,7 @@ Of the refused flows, 75% end in one domain, but they make only 15% of the late 
 | C: B with a proof for every retry | 1, 17, 52 |
 | C with the compilers at the normal priority | 22, 16, 3 |
 | C, and a first retry in a backlog is a trial | 9, 69, 79, 45, 56, 2 |
+| No proofs in a backlog, plans wait for it, and no retry starts in a storm | 0, 139; with the compilers at the normal priority, 4 |
 
 B is the commit "Try fair turns, shorter holds and fewer proofs in a backlog of retries". With 250 proofs a second, the simulator still retried 7,000 flows a second
 after 10 s; with all proofs, 500. More retries at a time only lengthen the rounds once the cores are busy.

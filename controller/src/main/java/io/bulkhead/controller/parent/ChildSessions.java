@@ -91,6 +91,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     private final Map<Connection<ParentMessage>, Peer> peers = new LinkedHashMap<>();
     private final long electedNs;
+    private final BitSet answeredChildren = new BitSet();
     private BiConsumer<Child, Hello> helloListener = (child, hello) -> {};
     private long warmUpEndNs;
     private boolean hasUnwelcomedPeers;
@@ -322,6 +323,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         long nowNs = environment.getTimeNs();
         endSession(child, "term " + hello.getChildTerm() + " replaces it");
         helloListener.accept(child, hello);
+        extendWarmUp(child, nowNs);
         if (hello.getHasLostState() && isRegion() && !records.isOverridden(child) && !counters.isRecovering()) {
             markStateLost();
             startRecovery();
@@ -350,6 +352,23 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         }
         surveyedChildren.set(child.number);
         shortenWarmUp(surveyedChildren.cardinality(), nowNs);
+    }
+
+    /**
+     * Loading a large store, and then the Hellos, takes longer than the grace period. So the first Hello restarts that, and
+     * so does each further child's within it, until half of the children have answered.
+     */
+    private void extendWarmUp(Child child, long nowNs) {
+        if (!answeredChildren.get(child.number)
+                && 2 * answeredChildren.cardinality() < children.getAll().size()
+                && (answeredChildren.isEmpty() || nowNs < warmUpEndNs)) {
+            warmUpEndNs =
+                    Math.max(warmUpEndNs, nowNs + environment.getSettings().failoverGraceNs());
+            children.getAll().stream()
+                    .filter(other -> !other.hasHadSession())
+                    .forEach(other -> other.setSessionLostNs(nowNs));
+        }
+        answeredChildren.set(child.number);
     }
 
     /** A child that stays away may delay the others' flows by one deadline at most. A recovery waits for it twice. */
