@@ -2,7 +2,7 @@
 
 **Found by** a model-made profile of `wolders` `fiber-cut-parent-down`.
 
-**Symptom.** In two of three runs, 7,000 to 8,900 flows showed `refused` for about 10 s, and all but 1,500 to 2,100 were installed afterwards.
+**Symptom.** In two of three runs, 8,000 and 8,900 flows showed `refused` for about 10 s, and all but 1,500 and 2,100 were installed afterwards.
 
 **Cause.** The 1.5 s that a new controller waits for its children counted from before it loaded the store. Loading took 2 to 3.4 s, and the 40 sessions opened over another
 2 s. So the repairs of the first children started while the others counted as unreachable. The wait for [witnesses of the log](bug-unnoticed-parent-loss.md) ended as early.

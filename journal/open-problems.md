@@ -7,10 +7,10 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 - The fiber cut misses the 100 ms goal: see [The speed of an activation](activation-speed.md). One run at 26e96493 had an
   unexplained packet loss, which has not recurred.
-- In 0.4.0 the outage with a standby is [longer again](cost-of-bug-fixes.md): 280 ms at p99, against 221. It is not profiled.
+- In 0.4.0 the outage with a standby is [longer again](cost-of-bug-fixes.md): 280 ms at p99, against 221. See [its profile](bug-slow-large-reroutes.md).
 - A cut that comes with the crash of four leaders takes 4.4 s at p99, and one beside a churning domain 4.5 s.
 - Beside a paused domain a cut takes 5.6 s at p99 (4.6 s for 0.2.0), and the second of two cuts 6 s (2.3 s).
-- A cut while the parent is down takes 23 to 47 s at p99 (16 to 18 s for 0.2.0), and surviving standbys forward only after 2.4 s. It is not profiled.
+- A cut while the parent is down takes 23 to 47 s at p99 (16 to 18 s for 0.2.0), and surviving standbys forward only after 2.4 s. See [its profile](bug-slow-large-reroutes.md).
   The restarted parent also runs its longer warm-up then, and its compilers have a low priority.
 - A restarted parent acknowledges changes again after about 10 s. The lab's final listing then takes a minute.
 - Slower than 0.2.0: the cut without plans (2.3 to 3.0 s, against 1.3 s), the outage with a standby (223 ms against 88) and requests while
