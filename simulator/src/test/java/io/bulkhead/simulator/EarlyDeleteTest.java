@@ -9,6 +9,7 @@ import io.bulkhead.controller.parent.state.FlowRecords;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Host;
@@ -100,6 +101,28 @@ class EarlyDeleteTest {
                     assertThat(record.getPathsCount() + record.getBrokenPathsCount())
                             .isZero();
                 });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void flowWithANewSourceShowsThatItsOldIngressMayStillForward(boolean hasRegion, boolean isDeletedFirst) {
+        ChainFixture fixture =
+                new ChainFixture(Conditions.FAST, hasRegion ? Map.of("a", "west", "b", "west") : Map.of(), "200 a b c");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "c").setBandwidthKbps(10), 2_000);
+        Host ingress = fixture.fabric.getEndpointSwitch(flow.getSource()).getHost();
+        ingress.setIsolated(true);
+        if (isDeletedFirst) {
+            fixture.deleteFlow(flow, 8_000);
+        }
+        FlowSpec moved = fixture.putFlow(flow.toBuilder().setSource(getEndpointId("b", 0)), 8_000);
+        assertThat(fixture.isForwarding(flow)).isTrue();
+        assertThat(fixture.getRecord(moved).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(fixture.getRecord(moved).getHealth().getCause()).isEqualTo(FlowHealth.Cause.REMOVAL_UNCONFIRMED);
+
+        ingress.setIsolated(false);
+        fixture.runForMs(10_000);
+        assertThat(fixture.isForwarding(flow)).isFalse();
+        assertThat(fixture.getRecord(moved).getHealth().getLevel()).isEqualTo(FlowHealth.Level.OK);
     }
 
     /** Switch 1 of domain a has the boundary port. */

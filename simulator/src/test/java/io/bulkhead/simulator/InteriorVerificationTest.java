@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.check.Checker.INTERIOR_MARKER;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
@@ -27,6 +28,7 @@ import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Packet;
+import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Host;
@@ -147,6 +149,69 @@ class InteriorVerificationTest {
         failOverAllGroups();
         assertAllFlowsAreHealthy();
         assertThat(listPaths()).isEqualTo(paths);
+    }
+
+    /** The switches are inside the source domain, at its exit, and at the entry and the end of the last leg. */
+    @ParameterizedTest
+    @CsvSource({
+        "a1, false",
+        "a3, false",
+        "e0, false",
+        "e3, false",
+        "a1, true",
+        "a3, true",
+        "b1, true",
+        "e0, true",
+        "e3, true"
+    })
+    void disconnectedSwitchMakesTheFlowsThroughItUnknown(String switchId, boolean hasRegions) {
+        startCluster(hasRegions);
+        List<List<PathRecord>> paths = listPaths();
+        SwitchNode target = fabric.getSwitch(INTERIOR_MARKER + switchId);
+        target.getHost().setIsolated(true);
+        runSeconds(20);
+
+        for (FlowSpec flow : flows) {
+            boolean crossesTarget = latestDeliveries.get(flow).stream().anyMatch(wire -> wire.to() == target);
+            assertThat(getRecord(flow).getHealth().getLevel())
+                    .as(flow.getId())
+                    .isEqualTo(crossesTarget ? Level.UNKNOWN : Level.OK);
+        }
+        assertHealth(REMOTE, Level.UNKNOWN, Cause.PATH_SWITCH_DISCONNECTED);
+        assertThat(lostPacketCount).isZero();
+
+        target.getHost().setIsolated(false);
+        runSeconds(20);
+        assertAllFlowsAreHealthy();
+        assertThat(listPaths()).isEqualTo(paths);
+    }
+
+    /** The switch has the source's counter, so no loss is found. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowLeavesADisconnectedSwitchThatHasLostItsTables() {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> source = builder.addDomain("a", 3);
+        Switch destination = builder.addDomain("e", 1).get(0);
+        for (int index = 1; index <= 2; index++) {
+            builder.addLink(source.get(0), source.get(index), 100 * index, TestNetworks.WIDE_KBPS, List.of());
+            builder.addLink(source.get(index), destination, 500, TestNetworks.WIDE_KBPS, List.of());
+        }
+        fabric = new Fabric(scheduler, builder.build());
+        cluster = new Cluster(scheduler, fabric, Map.of(), DomainWrapper.NONE, ParentMode.MODEL);
+        runSeconds(10);
+        addFlow(createFlow(1, "host-a0", "host-e0"));
+        runSeconds(3);
+        checkState(lostPacketCount == 0);
+        SwitchNode exit = fabric.getSwitch(INTERIOR_MARKER + "a1");
+
+        exit.getHost().setIsolated(true);
+        exit.executeMessage(
+                Messages.FACTORY.buildFlowDelete().setTableId(TableId.ALL).build(), scheduler.getNowNs());
+        runSeconds(60);
+        checkState(lostPacketCount > 0);
+
+        assertAllFlowsAreHealthy();
     }
 
     @ParameterizedTest

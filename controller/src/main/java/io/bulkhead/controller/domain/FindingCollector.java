@@ -1,21 +1,31 @@
 package io.bulkhead.controller.domain;
 
 import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.protocol.Findings;
 import io.bulkhead.protocol.FlowFinding;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.ImpairedLeg;
 import io.bulkhead.routing.Leg;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Translates what is wrong with switches, links and ports into the endpoints, legs and flows that the parent knows. */
 final class FindingCollector {
+    /** A reconnection must not rewrite the record of every flow through the switch. */
+    private static final long RECONNECT_GRACE_NS = 3_000_000_000L;
+
     private final DomainContext context;
     private final IngressTable flows;
     private final SharedSilenceDetector silence;
+
+    /** By switch number, for those that were not ready in the latest collection. Null before the first. */
+    private @Nullable Map<Integer, Long> graceEndsNs;
 
     FindingCollector(DomainContext context, IngressTable flows) {
         this.context = context;
@@ -40,11 +50,13 @@ final class FindingCollector {
         }
         // A later finding about the same flow replaces this one.
         addFragmentingFlows(findings);
+        BitSet disconnectedSwitches = detectDisconnectedSwitches(network, context.environment.getTimeNs());
         if (context.interior.hasImpairedLinks()
+                || !disconnectedSwitches.isEmpty()
                 || !context.switchFindings.getFailedAudits().isEmpty()) {
             context.legs
                     .streamLegs()
-                    .map(this::findImpairment)
+                    .map(leg -> findImpairment(leg, disconnectedSwitches))
                     .filter(Objects::nonNull)
                     .sorted(Comparator.comparingLong(ImpairedLeg::getLegId))
                     .forEach(findings::addLegs);
@@ -53,7 +65,25 @@ final class FindingCollector {
         return findings.build();
     }
 
-    private @Nullable ImpairedLeg findImpairment(Leg leg) {
+    /** A switch that has not connected to a new leader gets no grace period, since the previous leader may have reported it. */
+    private BitSet detectDisconnectedSwitches(NetworkState network, long nowNs) {
+        BitSet disconnectedSwitches = new BitSet();
+        Map<Integer, Long> newGraceEndsNs = new HashMap<>();
+        for (SwitchEntry entry : context.interior.inventory.getSwitchesList()) {
+            int number = entry.getNumber();
+            if (!network.isSwitchReady(number)) {
+                long graceEndNs =
+                        graceEndsNs == null ? nowNs : graceEndsNs.getOrDefault(number, nowNs + RECONNECT_GRACE_NS);
+                newGraceEndsNs.put(number, graceEndNs);
+                disconnectedSwitches.set(number, nowNs - graceEndNs >= 0);
+            }
+        }
+        graceEndsNs = newGraceEndsNs;
+        return disconnectedSwitches;
+    }
+
+    private @Nullable ImpairedLeg findImpairment(Leg leg, BitSet disconnectedSwitches) {
+        boolean crossesDisconnectedSwitch = disconnectedSwitches.get(leg.getStartSwitch());
         boolean lacksRules = context.switchFindings.isLosingRules(leg.getStartSwitch());
         boolean deliversNothing = false;
         boolean isLossy = false;
@@ -61,6 +91,7 @@ final class FindingCollector {
         for (int index = 0; index < leg.getLinkCount(); index++) {
             LinkDirection direction = context.linkVerifier.getDirection(leg.getLink(index));
             lacksRules |= context.switchFindings.isLosingRules(direction.toSwitch);
+            crossesDisconnectedSwitch |= disconnectedSwitches.get(direction.toSwitch);
             deliversNothing |= direction.deliversNothing();
             isLossy |= direction.loss.isLossy();
             excessUs += direction.delay.getExcessUs();
@@ -72,6 +103,8 @@ final class FindingCollector {
             cause = FlowHealth.Cause.RULE_MISSING;
         } else if (excessUs > 0) {
             cause = FlowHealth.Cause.LATENCY_EXCEEDED;
+        } else if (crossesDisconnectedSwitch) {
+            cause = FlowHealth.Cause.NONE;
         } else {
             return null;
         }
@@ -80,6 +113,7 @@ final class FindingCollector {
                 .setCause(cause)
                 .setExcessLatencyUs(excessUs)
                 .setDeliversNothing(deliversNothing)
+                .setCrossesDisconnectedSwitch(crossesDisconnectedSwitch)
                 .build();
     }
 

@@ -35,7 +35,9 @@ public final class ChildFindings {
         downEndpoints = selectOwnEndpoints(topology, findings.getDownEndpointsList());
         disconnectedEndpoints = selectOwnEndpoints(topology, findings.getDisconnectedEndpointsList());
         for (ImpairedLeg leg : findings.getLegsList()) {
-            if (leg.getLegId() != 0 && isDefined(leg.getCause())) {
+            if (leg.getLegId() != 0
+                    && (isDefined(leg.getCause())
+                            || (leg.getCause() == Cause.NONE && leg.getCrossesDisconnectedSwitch()))) {
                 legsById.put(leg.getLegId(), leg);
             }
         }

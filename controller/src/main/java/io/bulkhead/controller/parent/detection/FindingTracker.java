@@ -18,7 +18,9 @@ import io.bulkhead.protocol.ImpairedLeg;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -138,11 +140,18 @@ public final class FindingTracker {
             return false;
         }
         boolean hasFinding = false;
+        List<Path> unverifiedPaths = new ArrayList<>();
         for (Path path : direction.getPaths()) {
-            Impairment impairment = findImpairment(path);
+            ImpairedLeg total = combinePathLegs(path);
+            if (total != null && total.getCrossesDisconnectedSwitch()) {
+                unverifiedPaths.add(path);
+                hasFinding = true;
+            }
+            Impairment impairment = findImpairment(path, total);
             engine.failures.impairPath(path, impairment);
             hasFinding |= impairment != null;
         }
+        engine.reportUnverifiedPaths(direction, unverifiedPaths);
         hasFinding |= submitHealth(direction, direction.source.getDomain());
         hasFinding |= submitHealth(direction, direction.destination.getDomain());
         return hasFinding;
@@ -165,14 +174,17 @@ public final class FindingTracker {
     }
 
     /** A region leaves the paths of the group above to that group, which knows their latency. */
-    private @Nullable Impairment findImpairment(Path path) {
-        ImpairedLeg total = path.isPlacedHere() || path.isPlacedByChild()
+    private @Nullable ImpairedLeg combinePathLegs(Path path) {
+        return path.isPlacedHere() || path.isPlacedByChild()
                 ? combineLegs(
                         path.direction.source.getDomain(),
                         path.getRecord().getFirstLegId(),
                         path.getRecord().getRoute())
                 : null;
-        if (total == null) {
+    }
+
+    private static @Nullable Impairment findImpairment(Path path, @Nullable ImpairedLeg total) {
+        if (total == null || total.getCause() == Cause.NONE) {
             return null;
         }
         long latencyUs = Integer.toUnsignedLong(path.getRecord().getLatencyUs()) + total.getExcessLatencyUs();
@@ -209,12 +221,14 @@ public final class FindingTracker {
             return total;
         }
         ImpairedLeg.Builder sum = total == null ? ImpairedLeg.newBuilder() : total.toBuilder();
-        if (total == null || total.getCause() == Cause.LATENCY_EXCEEDED) {
+        if (sum.getCause() == Cause.NONE
+                || (sum.getCause() == Cause.LATENCY_EXCEEDED && leg.getCause() != Cause.NONE)) {
             sum.setCause(leg.getCause());
         }
         int excessUs = UnsignedInts.min(leg.getExcessLatencyUs(), Integer.MAX_VALUE);
         return sum.setExcessLatencyUs(IntMath.saturatedAdd(sum.getExcessLatencyUs(), excessUs))
                 .setDeliversNothing(sum.getDeliversNothing() || leg.getDeliversNothing())
+                .setCrossesDisconnectedSwitch(sum.getCrossesDisconnectedSwitch() || leg.getCrossesDisconnectedSwitch())
                 .build();
     }
 }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class HealthTracker {
     private static final FlowHealth SOURCE_UNREACHABLE =
             createHealth(FlowHealth.Level.UNKNOWN, FlowHealth.Cause.SOURCE_DOMAIN_UNREACHABLE);
+    private static final FlowHealth PATH_SWITCH_DISCONNECTED =
+            createHealth(FlowHealth.Level.UNKNOWN, FlowHealth.Cause.PATH_SWITCH_DISCONNECTED);
     static final FlowHealth REMOVAL_UNCONFIRMED =
             createHealth(FlowHealth.Level.UNKNOWN, FlowHealth.Cause.REMOVAL_UNCONFIRMED);
 
@@ -73,10 +75,22 @@ final class HealthTracker {
         if (flow.getReverse() != null) {
             health = selectWorse(health, computeHealth(flow.getReverse()));
         }
-        if (flow.getPaths().isEmpty() && context.parent.flows().hasPredecessor(flow)) {
+        if (context.parent.flows().hasPredecessor(flow)) {
             health = selectWorse(health, REMOVAL_UNCONFIRMED);
         }
+        if (isActivePathUnverified(flow) || (flow.getReverse() != null && isActivePathUnverified(flow.getReverse()))) {
+            health = selectWorse(health, PATH_SWITCH_DISCONNECTED);
+        }
         context.log.publishHealth(flow, health);
+    }
+
+    /** Returns false if either direction has no path, since the flow is then known to be down. */
+    private static boolean isActivePathUnverified(Flow direction) {
+        List<Path> unverifiedPaths = FlowTask.of(direction).unverifiedPaths;
+        return !unverifiedPaths.isEmpty()
+                && direction.owner.getDirections().stream()
+                        .noneMatch(other -> other.getPaths().isEmpty())
+                && unverifiedPaths.contains(direction.getPaths().get(0));
     }
 
     private @Nullable FlowHealth computeHealth(Flow direction) {

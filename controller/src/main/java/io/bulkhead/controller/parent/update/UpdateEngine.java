@@ -122,6 +122,12 @@ public final class UpdateEngine {
         health.setFinding(direction, domain, finding);
     }
 
+    /** Replaces the list of the paths of {@code direction} that cross a disconnected switch. */
+    public void reportUnverifiedPaths(Flow direction, List<Path> paths) {
+        FlowTask.of(direction).unverifiedPaths = List.copyOf(paths);
+        health.refreshHealth(direction.owner);
+    }
+
     public void onProbeReceived(int domain, long nonce) {
         installer.verifier.onProbeReceived(domain, nonce);
         plannedCommits.activatedRoutes.verifier.onProbeReceived(domain, nonce);

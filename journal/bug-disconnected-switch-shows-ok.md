@@ -1,0 +1,22 @@
+# Flows through a disconnected switch stayed `ok`
+
+**Found by** a model tester, in a random history on Open vSwitch.
+
+**Symptom.** `ovs-vsctl del-controller` on a source domain's exit switch ended its control connection and emptied its tables. For 60 s the flows
+through it lost every packet, and showed `ok` and `forwarding`. So did the flows through a switch of the destination domain.
+
+**Cause.** A loss is found by comparing two counters of a route. The disconnected switch had the first or the last one, or lay outside them,
+and no audit could read its tables. Only a disconnected ingress switch made a flow `unknown`.
+
+**Fix.** A domain reports each leg through a switch that has not been synchronized for 3 s, and a region relays that. A flow whose active path has
+such a leg shows `unknown`, with the new cause `path_switch_disconnected`.
+
+**Cost.** Flows through a disconnected switch that still forwards are `unknown` too, and so not `forwarding`. `ImpairedLeg` has a new field, which an earlier parent ignores.
+
+**Test.** `InteriorVerificationTest.disconnectedSwitchMakesTheFlowsThroughItUnknown`.
+
+## Still open
+
+The flows do not move: `InteriorVerificationTest.flowLeavesADisconnectedSwitchThatHasLostItsTables` is expected to fail. Moving them at each
+disconnection would break the promise that a fault of the control plane moves no flow, so that was not tried. A move needs evidence of loss, such as
+counters at the ingress switch or at the neighbouring switches.
