@@ -182,6 +182,18 @@ final class ScriptedGatewayTest {
                 .contains("nothing was imported", "that start in west");
     }
 
+    @Test
+    void importAtTheLimitAddsAnExclusionToAStoredFlow() throws IOException {
+        setResponses("/v1/flows", createPage(createFlow("f1", "installed", 0)));
+        setResponses("/v1/limits", "{'flow_count': 1, 'max_flow_count': 1}");
+        Path sheet = Files.writeString(
+                directory.resolve("flows.csv"),
+                "id,source,destination,protocol,port,bandwidth_kbps,max_latency_us,exclude_domains\nf1,a,b,udp,1,2,1,mid\n");
+
+        assertThat(runCommand("flow import " + sheet).output()).doesNotContain("nothing was imported");
+        assertThat(requests).last().asString().contains("POST /v1/flows:batch", "mid");
+    }
+
     private Path writeSheet() throws IOException {
         return Files.writeString(
                 directory.resolve("flows.csv"),

@@ -62,6 +62,12 @@ public final class FlowOverlay {
         return Math.max(0, spec.getExcludeDomainsCount() - replacedCount);
     }
 
+    /** Returns whether a flow limit can reject {@code spec} although it has the matches of {@code stored}. */
+    public static boolean exceedsExclusionAllowance(FlowSpec stored, FlowSpec spec) {
+        return spec.getExcludeDomainsCount()
+                > Math.max(FlowLimits.EXCLUSIONS_PER_FLOW, stored.getExcludeDomainsCount());
+    }
+
     public boolean hasChange(String id) {
         return changesById.containsKey(id);
     }

@@ -96,13 +96,17 @@ final class FlowImportCommand extends ApiCommand {
         }
         errors.addAll(sheet.getErrors());
         loadStoredFlows(client);
-        FlowLimitCheck.checkLimits(
-                client,
-                sheet.getRows().stream()
-                        .filter(this::addsFlow)
-                        .map(this::mergeSpec)
-                        .toList(),
-                sheet.getRows().stream().mapToLong(this::countAddedExclusions).sum());
+        if (sheet.getRows().stream().anyMatch(this::needsQuota)) {
+            FlowLimitCheck.checkLimits(
+                    client,
+                    sheet.getRows().stream()
+                            .filter(this::addsFlow)
+                            .map(this::mergeSpec)
+                            .toList(),
+                    sheet.getRows().stream()
+                            .mapToLong(this::countAddedExclusions)
+                            .sum());
+        }
         List<Row> validRows = validateRows(client, sheet.getRows());
         List<Row> importedRows =
                 !dryRun && (errors.isEmpty() || skipInvalid) ? importRows(client, validRows) : List.of();
@@ -149,6 +153,11 @@ final class FlowImportCommand extends ApiCommand {
     private boolean addsFlow(Row row) {
         StoredFlow stored = storedFlows.get(row.spec().getId());
         return stored == null || !FlowOverlay.hasSameMatches(stored.spec(), mergeSpec(row));
+    }
+
+    private boolean needsQuota(Row row) {
+        StoredFlow stored = storedFlows.get(row.spec().getId());
+        return stored == null || addsFlow(row) || FlowOverlay.exceedsExclusionAllowance(stored.spec(), mergeSpec(row));
     }
 
     private int countAddedExclusions(Row row) {

@@ -11,7 +11,6 @@ import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FieldErrors;
-import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowOverlay;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
@@ -156,9 +155,9 @@ public final class RequestHandler {
                     .map(match -> topology.getEndpoint(match.source()))
                     .toList());
         }
-        boolean addsExclusions = spec.getExcludeDomainsCount()
-                > Math.max(FlowLimits.EXCLUSIONS_PER_FLOW, stored.getExcludeDomainsCount());
-        return quota.isFull() && addsExclusions ? quota.createTotalRejection() : null;
+        return quota.isFull() && FlowOverlay.exceedsExclusionAllowance(stored, spec)
+                ? quota.createTotalRejection()
+                : null;
     }
 
     private Outcome handleDelete(FlowChange change, boolean isDryRun, FlowOverlay overlay) {
