@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowLimits;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.MemberStatuses;
@@ -19,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain a reports a heap that holds only a few flows. */
 class HeapLimitTest {
@@ -72,13 +75,29 @@ class HeapLimitTest {
     @CsvSource({"false, a", "true, west"})
     void raisedHeapReplacesTheStoredLimit(boolean hasRegions, String absentGroup) {
         ContainmentFixture fixture = createFixture(hasRegions ? REGION_IDS : Map.of());
-        reportHeap(fixture, 2 * HEAP_BYTES);
+        reportHeap(fixture, "a", 2 * HEAP_BYTES);
         fixture.simulation.cluster().getGroup(absentGroup).injectFault(Group.Fault.KILL, SECONDS.toNanos(60), true);
         fixture.simulation.cluster().getGroup("parent").injectFault(Group.Fault.KILL, 0, false);
         fixture.runForMs(10_000);
 
         assertThat(checkFlows(fixture, "a", 2 * MAX_FLOW_COUNT + 1)).isEqualTo(Outcome.Code.FLOW_LIMIT);
         assertThat(checkFlows(fixture, "a", 2 * MAX_FLOW_COUNT)).isEqualTo(Outcome.Code.ACCEPTED);
+    }
+
+    /** A region needs about 2 KiB for each route, and each destination has its own. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void routesBeyondTheHeapOfARegionAreNotInstalled() {
+        ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1), REGION_IDS);
+        reportHeap(fixture, "east", 2 << 10);
+        fixture.putFlow(createFlow(100, "a", "c"), 1_000);
+        FlowSpec second = createFlow(101, "a", "e");
+
+        if (checkFlows(fixture, "a", 1) == Outcome.Code.ACCEPTED) {
+            fixture.putFlow(second, 1_000);
+        }
+
+        assertThat(fixture.simulation.getOperator().findState(second.getId())).isNotEqualTo(FlowState.INSTALLED);
     }
 
     @Test
@@ -113,15 +132,15 @@ class HeapLimitTest {
 
     private static ContainmentFixture createFixture(Map<String, String> regionIds) {
         ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1), regionIds);
-        reportHeap(fixture, HEAP_BYTES);
+        reportHeap(fixture, "a", HEAP_BYTES);
         return fixture;
     }
 
-    private static void reportHeap(ContainmentFixture fixture, long heapBytes) {
-        fixture.liar.getScript("a").helloFilter = message -> message.toBuilder()
+    private static void reportHeap(ContainmentFixture fixture, String groupId, long heapBytes) {
+        fixture.liar.getScript(groupId).helloFilter = message -> message.toBuilder()
                 .setHello(message.getHello().toBuilder().setMaxHeapBytes(heapBytes))
                 .build();
-        fixture.simulation.cluster().getGroup("a").closeConnections();
+        fixture.simulation.cluster().getGroup(groupId).closeConnections();
         fixture.runForMs(3_000);
     }
 

@@ -35,6 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The top group or a region returns to a backup from before a cut, or has old or empty disks. */
 class RestoredParentTest {
@@ -185,6 +186,30 @@ class RestoredParentTest {
             assertThat(record.getPaths(0).getBandwidthKbps()).isEqualTo(flow.getBandwidthKbps());
             assertThat(record.getPaths(0).getVersion()).isGreaterThan(lastVersion);
         }
+    }
+
+    @Test
+    void restoreInterruptsNoRecreatedFlow() {
+        restoreAfterRecreatingFlow("");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void restoreInterruptsNoRecreatedFlowOfARegion() {
+        restoreAfterRecreatingFlow("a=west b=west c=east d=east e=east");
+    }
+
+    private void restoreAfterRecreatingFlow(String regions) {
+        Cluster cluster = startCluster(regions);
+        List<FlowSpec> flows = List.of(createFlow(1).build());
+        putFlows(cluster, flows);
+        Group parent = cluster.getGroup(Network.PARENT_GROUP);
+        parent.saveBackup();
+        cluster.getOperator().deleteFlow(flows.get(0).getId());
+        scheduler.runFor(5 * SECOND_NS);
+        putFlows(cluster, flows);
+
+        restoreWithTraffic(parent, flows);
     }
 
     @Test
