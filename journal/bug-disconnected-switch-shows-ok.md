@@ -9,7 +9,7 @@ through it lost every packet, and showed `ok` and `forwarding`. So did the flows
 and no audit could read its tables. Only a disconnected ingress switch made a flow `unknown`.
 
 **Fix.** A domain reports each leg through a switch that has not been synchronized for 3 s, and a region relays that. A flow whose active path has
-such a leg shows `unknown`, with the new cause `path_switch_disconnected`.
+such a leg shows `unknown`, with the new cause `path_unverified`.
 
 **Cost.** Flows through a disconnected switch that still forwards are `unknown` too, and so not `forwarding`. `ImpairedLeg` has a new field, which an earlier parent ignores.
 

@@ -177,11 +177,31 @@ class InteriorVerificationTest {
                     .as(flow.getId())
                     .isEqualTo(crossesTarget ? Level.UNKNOWN : Level.OK);
         }
-        assertHealth(REMOTE, Level.UNKNOWN, Cause.PATH_SWITCH_DISCONNECTED);
+        assertHealth(REMOTE, Level.UNKNOWN, Cause.PATH_UNVERIFIED);
         assertThat(lostPacketCount).isZero();
 
         target.getHost().setIsolated(false);
         runSeconds(20);
+        assertAllFlowsAreHealthy();
+        assertThat(listPaths()).isEqualTo(paths);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"b, false", "e, false", "b, true", "e, true", "east, true"})
+    void domainWithoutControllersMakesTheFlowsThatEndThereUnknown(String groupId, boolean hasRegions) {
+        startCluster(hasRegions);
+        List<List<PathRecord>> paths = listPaths();
+        List<FlowSpec> endingFlows = groupId.equals("b") ? List.of(REGIONAL, BYSTANDER) : List.of(REMOTE);
+        cluster.getGroup(groupId).injectFault(Fault.KILL, 15 * SECOND_NS, true);
+        runSeconds(10);
+
+        for (FlowSpec flow : flows) {
+            assertThat(getRecord(flow).getHealth().getLevel())
+                    .as(flow.getId())
+                    .isEqualTo(endingFlows.contains(flow) ? Level.UNKNOWN : Level.OK);
+        }
+        runSeconds(15);
+        assertThat(lostPacketCount).isZero();
         assertAllFlowsAreHealthy();
         assertThat(listPaths()).isEqualTo(paths);
     }

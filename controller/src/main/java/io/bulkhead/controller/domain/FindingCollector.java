@@ -113,7 +113,7 @@ final class FindingCollector {
                 .setCause(cause)
                 .setExcessLatencyUs(excessUs)
                 .setDeliversNothing(deliversNothing)
-                .setCrossesDisconnectedSwitch(crossesDisconnectedSwitch)
+                .setIsUnverified(crossesDisconnectedSwitch)
                 .build();
     }
 

@@ -54,6 +54,7 @@ final class FindingRelay {
         boolean hasImpairedLegs = false;
         for (Child child : context.children().getAll()) {
             ChildFindings childFindings = tracker.findChildFindings(child.number);
+            hasImpairedLegs |= tracker.isSilent(child.number);
             if (childFindings != null) {
                 childFindings.addEndpoints(findings, tracker.isSilent(child.number));
                 if (childFindings.hasImpairedLegs()) {

@@ -36,8 +36,7 @@ public final class ChildFindings {
         disconnectedEndpoints = selectOwnEndpoints(topology, findings.getDisconnectedEndpointsList());
         for (ImpairedLeg leg : findings.getLegsList()) {
             if (leg.getLegId() != 0
-                    && (isDefined(leg.getCause())
-                            || (leg.getCause() == Cause.NONE && leg.getCrossesDisconnectedSwitch()))) {
+                    && (isDefined(leg.getCause()) || (leg.getCause() == Cause.NONE && leg.getIsUnverified()))) {
                 legsById.put(leg.getLegId(), leg);
             }
         }

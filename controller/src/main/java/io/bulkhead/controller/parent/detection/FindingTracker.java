@@ -108,6 +108,7 @@ public final class FindingTracker {
         boolean concernsRoutes = false;
         for (Child child : context.children().getAll()) {
             ChildFindings findings = findingsByDomain[child.number];
+            concernsRoutes |= isSilent(child.number);
             if (findings != null && !findings.isEmpty()) {
                 concernsRoutes |= findings.concernsRoutes();
                 for (Flow direction : child.ingressFlows) {
@@ -143,7 +144,7 @@ public final class FindingTracker {
         List<Path> unverifiedPaths = new ArrayList<>();
         for (Path path : direction.getPaths()) {
             ImpairedLeg total = combinePathLegs(path);
-            if (total != null && total.getCrossesDisconnectedSwitch()) {
+            if (total != null && total.getIsUnverified()) {
                 unverifiedPaths.add(path);
                 hasFinding = true;
             }
@@ -210,7 +211,21 @@ public final class FindingTracker {
         for (int index = 0; index < route.getLinksCount(); index++) {
             total = addLeg(total, context.topology().getToDomain(route.getLinks(index)), route.getLegIds(index));
         }
+        if (endsInSilentChild(route)) {
+            return (total == null ? ImpairedLeg.newBuilder() : total.toBuilder())
+                    .setIsUnverified(true)
+                    .build();
+        }
         return total;
+    }
+
+    /** The neighbours' counters verify a silent transit domain, but no counter follows the last leg. */
+    private boolean endsInSilentChild(RouteRecord route) {
+        if (route.getLinksCount() == 0) {
+            return false;
+        }
+        int lastDomain = context.topology().getToDomain(route.getLinks(route.getLinksCount() - 1));
+        return lastDomain != context.topology().getOutsideDomain() && isSilent(lastDomain);
     }
 
     /** A leg ID counts only in {@code domain}, so that no child can name a path that does not cross it. */
@@ -228,7 +243,7 @@ public final class FindingTracker {
         int excessUs = UnsignedInts.min(leg.getExcessLatencyUs(), Integer.MAX_VALUE);
         return sum.setExcessLatencyUs(IntMath.saturatedAdd(sum.getExcessLatencyUs(), excessUs))
                 .setDeliversNothing(sum.getDeliversNothing() || leg.getDeliversNothing())
-                .setCrossesDisconnectedSwitch(sum.getCrossesDisconnectedSwitch() || leg.getCrossesDisconnectedSwitch())
+                .setIsUnverified(sum.getIsUnverified() || leg.getIsUnverified())
                 .build();
     }
 }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class HealthTracker {
     private static final FlowHealth SOURCE_UNREACHABLE =
             createHealth(FlowHealth.Level.UNKNOWN, FlowHealth.Cause.SOURCE_DOMAIN_UNREACHABLE);
-    private static final FlowHealth PATH_SWITCH_DISCONNECTED =
-            createHealth(FlowHealth.Level.UNKNOWN, FlowHealth.Cause.PATH_SWITCH_DISCONNECTED);
+    private static final FlowHealth PATH_UNVERIFIED =
+            createHealth(FlowHealth.Level.UNKNOWN, FlowHealth.Cause.PATH_UNVERIFIED);
     static final FlowHealth REMOVAL_UNCONFIRMED =
             createHealth(FlowHealth.Level.UNKNOWN, FlowHealth.Cause.REMOVAL_UNCONFIRMED);
 
@@ -79,7 +79,7 @@ final class HealthTracker {
             health = selectWorse(health, REMOVAL_UNCONFIRMED);
         }
         if (isActivePathUnverified(flow) || (flow.getReverse() != null && isActivePathUnverified(flow.getReverse()))) {
-            health = selectWorse(health, PATH_SWITCH_DISCONNECTED);
+            health = selectWorse(health, PATH_UNVERIFIED);
         }
         context.log.publishHealth(flow, health);
     }
