@@ -47,6 +47,7 @@ public record Certificates(Deployment deployment) {
         X509Certificate previous = readCertificate(process);
         Path directory = getDirectory(process);
         if (!Files.exists(deployment.getAuthorityDirectory())) {
+            deleteAnsweredRequests();
             Path requestFile = deployment.getRequestFile(process);
             SigningRequests.create(getIdentity(previous), directory.resolve(PemFiles.NEXT_KEY), requestFile);
             return requestFile;
@@ -167,6 +168,15 @@ public record Certificates(Deployment deployment) {
         }
         replaceAuthorities(superseded);
         return processes;
+    }
+
+    /** A second certificate for an answered request would supersede the installed one. */
+    private void deleteAnsweredRequests() throws IOException {
+        for (String process : deployment.listProcessNames()) {
+            if (!Files.exists(getDirectory(process).resolve(PemFiles.NEXT_KEY))) {
+                Files.deleteIfExists(deployment.getRequestFile(process));
+            }
+        }
     }
 
     private List<Identity> revokeMatching(Predicate<X509Certificate> selector) throws IOException {

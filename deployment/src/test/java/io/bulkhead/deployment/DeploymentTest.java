@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DeploymentTest {
     private final Path root;
@@ -190,6 +191,45 @@ final class DeploymentTest {
                         .getDomains(1)
                         .getContract())
                 .isEqualTo(Contracts.computeDomainContract(replica.readDomainInventory()));
+    }
+
+    @Test
+    void rotationInAnExternalDomainLeavesOnlyOutstandingRequests() throws IOException {
+        Deployment utility = createUtilityWithoutDomains();
+        DomainBoundary boundary = JsonFiles.read(utility.getBoundaryFile("north"), DomainBoundary.class);
+        Deployment north = Deployment.createExternal(
+                root.resolve("north"), boundary, split.domains(), HostList.createLoopback(18_000));
+        Path requests = north.root().resolve("requests");
+        new Certificates(utility).sign("north", listFiles(requests), root.resolve("signed"));
+        Certificates certificates = new Certificates(north);
+        certificates.install(root.resolve("signed"));
+
+        Path first = certificates.rotate("controller-north-1");
+        Path second = certificates.rotate("controller-north-2");
+
+        assertThat(listFiles(requests))
+                .filteredOn(file -> file.toString().endsWith(".csr"))
+                .containsExactlyInAnyOrder(first, second);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void replacementOnAnotherHostUpdatesTheBoundaryFiles() throws IOException {
+        Deployment utility = createUtilityWithoutDomains();
+
+        new ReplicaReplacement(utility, "controller-parent-1").replace("127.0.0.2");
+
+        assertThat(Files.readString(utility.getBoundaryFile("carrier"))).contains("127.0.0.2");
+    }
+
+    private Deployment createUtilityWithoutDomains() throws IOException {
+        return Deployment.create(
+                root.resolve("utility"),
+                Hierarchy.TWO_TIERS,
+                split.parent(),
+                List.of(),
+                1,
+                HostList.createLoopback(17_000));
     }
 
     @Test
