@@ -51,6 +51,8 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - [Fragmented datagrams](bug-fragments-lost-while-ok.md) are dropped, and [unpadded frames](bug-unpadded-frames.md) can overload a link.
 - Meters round up, and no ledger reserves the excess: 1 kbit/s for each flow, and 2 kbit/s for each route.
 - The [drain time](bug-move-drops-queued-packets.md) counts at most 10 s of a path's latency.
+- Flows do not leave a [disconnected switch](bug-disconnected-switch-shows-ok.md) that has lost its tables, or a cut link in an [unreachable destination](bug-unreachable-destination-shows-ok.md).
+- With regions, a restore [interrupts a recreated flow](bug-restore-interrupts-recreated-flow.md).
 - A [backlog](bug-backlog-taken-for-loss.md) of over 750 ms fails a new route's probe. One beyond its class's delay, or in a domain without controllers, shows as loss,
   and one at a saturated link can make an honest domain `suspect`.
 
@@ -70,8 +72,9 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 ## Operations
 
 - Loss inside a domain is found slowly: about 1 minute at 10%, and 10 minutes at 1%.
-- Admission assumes the unit's heap for a child of which it has [no record](bug-limit-of-absent-child.md). Only its domains' [limits](bug-heap-limits.md) bound the routes that a region inherits.
+- Admission assumes the unit's heap for a child of which it has [no record](bug-limit-of-absent-child.md). The routes that enter a region can [exhaust its heap](bug-region-heap-entering-routes.md).
 - The API has no conditional release, so the [console](bug-console.md) can clear evidence that arrives during its request.
+- `replica replace --host` does not update an external carrier. In a carrier's own directory, `replica replace` failed once; that is not traced.
 - A group waits if [the peer that recorded a stop](bug-stop-record-lost.md) crashes, and a lying parent replica can [keep a restarted one from recovering](bug-liar-blocks-recovery.md).
 - Losing the directories of the parent, of every gateway and of every child revives the tokens that were revoked after the backup.
 - An overloaded network [never settled](../docs/scaling.md) in release 0.2.0. Those runs were not repeated.
