@@ -11,7 +11,8 @@
 | `fiber-cut-rolling` | 3.7, 2.2 | 3.8 | 1, 0 | 0 |
 | `domain-all-old-disk` | 9.5 | 9.3 | 122 | 127 |
 
-**Cause.** Not traced, and no fix was tried. In the last scenario a domain is down during the cut. The judge may count a domain as available while it restarts, which would also explain
+**Cause.** Not traced, and no fix was tried. The slow flows of `switch-reboot` that were examined are refused after 0.2 s with `no_diverse_path`, and installed by a [retry](bug-retry-backlog.md).
+In the last scenario a domain is down during the cut. The judge may count a domain as available while it restarts, which would also explain
 its failure of `domain-all-kill`.
 
 **Test.** None but `lab run`.
