@@ -144,7 +144,8 @@ public final class ApiRouter {
                 operation.method().equals(HttpMethod.GET) ? List.of("If-Match") : List.of("If-Match", "If-None-Match");
         for (String name : names) {
             String value = request.findHeader(name);
-            if (value != null && !operation.headers().contains(name)) {
+            // An operation that takes If-Match evaluates both headers.
+            if (value != null && !operation.headers().contains("If-Match")) {
                 throw new InvalidFieldException(
                         name, value, "applies only to the put or delete of one flow; in a batch, use if_revision");
             }
