@@ -1,12 +1,11 @@
-# A damaged flow that ends in a paused domain stayed pending for 3 s
+# A damaged flow that ends in a paused domain stays pending for 3 s (open)
 
 **Found by** the lab, in `wolders` `fiber-cut-domain-pause`; a model-made review named the cause.
 
-**Cause.** A disconnected domain has 1.5 s to return before its flows are refused. A paused one keeps its connection, so each round waited for the endpoint timeout of 3 s.
+**Cause.** A disconnected domain has 1.5 s to return before its flows are refused. A paused one keeps its connection, so each round waits for the endpoint timeout of 3 s.
 
-**Fix.** Once a domain has applied no command for 1.5 s, beyond the congestion of all domains, the damaged flows that end in it are refused. Their updates continue, so no timeout is shorter.
-A region is exempt, because it may be waiting for a child.
+**Failed attempt.** The commit "Refuse a repair that waits for a paused domain after the failover grace period" refused these flows once their domain had applied no command for 1.5 s. The test passed.
+But a model-made tester paused only a domain's leader, with round trips of 20 to 30 ms on a busy machine. The failover then caused 178, 86 and 406 false refusals, against 0, 2 and 86 without the change.
+It was reverted, since a wrong answer is worse than a late one. Within 2 s, the parent cannot tell a slow election from a domain that stays away, unless the other replicas report to it.
 
-**Cost.** Such a flow shows `refused` briefly if its domain answers after 1.5 to 3 s.
-
-**Test.** `RerouteBoundTest.flowToPausedDomainIsReroutedOrRefused`. At full size the flows that only cross the domain [still take longer](bug-slow-large-reroutes.md).
+**Test.** `RerouteBoundTest.flowToPausedDomainIsReroutedOrRefused`, which is expected to fail.

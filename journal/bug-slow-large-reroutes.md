@@ -25,4 +25,8 @@ Plans took under 0.1 s of that thread in any 2 s of the repairs, so they are not
 
 The last two failed the independent checker: 318 `packet_crossed_failed_link` and 67 lost packets of bystanders, and 2 pending flows. Neither is traced.
 
+On an idle host, `fiber-cut-double` passed it with 4.2 and 6.1 s at a build near this version, against 4.2 and 5.4 s for 0.3.0. The lab's own judge counted 1,901 violations in that run, whose kinds were not recorded.
+On a contended host both versions failed, with 8 to 43 handovers of domain leaders, and one run of `fiber-cut-domain-pause` with the newer build did not finish in 280 s.
+The final listings of both `fiber-cut-double` runs lacked acknowledged flows (`flow_missing`: 88, and 69 for 0.3.0). Whether those were lost, or the listing was late, is not traced.
+
 **Tests.** `RerouteBoundTest.flowIsReroutedWhileParentIsDown` is expected to fail. The simulator has no CPU time, so only `lab run` shows the others.

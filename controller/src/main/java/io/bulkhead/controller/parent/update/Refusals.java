@@ -2,7 +2,6 @@ package io.bulkhead.controller.parent.update;
 
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
-import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.PinnedPaths;
@@ -204,7 +203,6 @@ final class Refusals {
                 context.schedule.invalidateFlow(update.flow);
             }
         }
-        refuseStalledRepairs(congestionNs, nowNs);
         updates.findUpdates(update -> repeatsFaultyDomain(update, nowNs))
                 .forEach(update -> context.schedule.invalidateFlow(update.flow));
         for (Update update : updates.findUpdates(candidate -> hasUsedUpDeadline(candidate, nowNs))) {
@@ -215,25 +213,6 @@ final class Refusals {
             updates.restartUpdate(update, nowNs);
             // Without a backoff, since a diverse flow can now get a single path.
             context.schedule.invalidateFlow(update.flow);
-        }
-    }
-
-    /**
-     * A repair must be reported before the endpoint timeout. So a domain that applies no command has only the grace period
-     * of one that is disconnected. The updates continue. A region is exempt, since it may wait for a child of its own.
-     */
-    private void refuseStalledRepairs(long congestionNs, long nowNs) {
-        for (Child child : children.getAll()) {
-            Session session = child.getSession();
-            if (!child.isRegion
-                    && session != null
-                    && session.getLagNs(nowNs) - congestionNs > context.settings.failoverGraceNs()) {
-                updates.findUpdates(update -> update.flow.getCause() == ChangeCause.PATH_FAILURE
-                                && update.flow.getState() != FlowState.REFUSED
-                                && update.revision == update.flow.getRevision()
-                                && update.flow.hasEndpointIn(child.number))
-                        .forEach(update -> publishUnavailable(update.flow, child, "does not answer in time"));
-            }
         }
     }
 
