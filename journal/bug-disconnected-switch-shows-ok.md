@@ -15,6 +15,9 @@ such a leg shows `unknown`, with the new cause `path_unverified`.
 
 **Test.** `InteriorVerificationTest.disconnectedSwitchMakesTheFlowsThroughItUnknown`.
 
+A second model-made tester found that flows into a domain stayed `ok` for 20 s if all its switches fell silent at once. Those switches now count too, after at most 9 s:
+`silenceOfAllSwitchesMakesTheFlowsIntoTheirDomainUnknown`. In one run a flow from that domain returned to `ok` for 1.9 s as the connections closed; that is not traced.
+
 ## Still open
 
 The flows do not move: `InteriorVerificationTest.flowLeavesADisconnectedSwitchThatHasLostItsTables` is expected to fail. Moving them at each

@@ -41,6 +41,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -204,6 +205,22 @@ class InteriorVerificationTest {
         assertThat(lostPacketCount).isZero();
         assertAllFlowsAreHealthy();
         assertThat(listPaths()).isEqualTo(paths);
+    }
+
+    /** The driver leaves them ready for 20 s. */
+    @Test
+    void silenceOfAllSwitchesMakesTheFlowsIntoTheirDomainUnknown() {
+        startCluster(false);
+        List<SwitchNode> targets = IntStream.range(0, 4)
+                .mapToObj(index -> fabric.getSwitch(INTERIOR_MARKER + "e" + index))
+                .toList();
+        targets.forEach(target -> target.getHost().setIsolated(true));
+        runSeconds(10);
+        assertHealth(REMOTE, Level.UNKNOWN, Cause.PATH_UNVERIFIED);
+
+        targets.forEach(target -> target.getHost().setIsolated(false));
+        runSeconds(20);
+        assertAllFlowsAreHealthy();
     }
 
     /** The switch has the source's counter, so no loss is found. */

@@ -50,7 +50,8 @@ final class FindingCollector {
         }
         // A later finding about the same flow replaces this one.
         addFragmentingFlows(findings);
-        BitSet disconnectedSwitches = detectDisconnectedSwitches(network, context.environment.getTimeNs());
+        BitSet disconnectedSwitches =
+                detectDisconnectedSwitches(network, areAllSilent, context.environment.getTimeNs());
         if (context.interior.hasImpairedLinks()
                 || !disconnectedSwitches.isEmpty()
                 || !context.switchFindings.getFailedAudits().isEmpty()) {
@@ -66,12 +67,12 @@ final class FindingCollector {
     }
 
     /** A switch that has not connected to a new leader gets no grace period, since the previous leader may have reported it. */
-    private BitSet detectDisconnectedSwitches(NetworkState network, long nowNs) {
+    private BitSet detectDisconnectedSwitches(NetworkState network, boolean areAllSilent, long nowNs) {
         BitSet disconnectedSwitches = new BitSet();
         Map<Integer, Long> newGraceEndsNs = new HashMap<>();
         for (SwitchEntry entry : context.interior.inventory.getSwitchesList()) {
             int number = entry.getNumber();
-            if (!network.isSwitchReady(number)) {
+            if (areAllSilent || !network.isSwitchReady(number)) {
                 long graceEndNs =
                         graceEndsNs == null ? nowNs : graceEndsNs.getOrDefault(number, nowNs + RECONNECT_GRACE_NS);
                 newGraceEndsNs.put(number, graceEndNs);
