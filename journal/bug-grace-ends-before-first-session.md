@@ -8,6 +8,7 @@
 2 s. So the repairs of the first children started while the others counted as unreachable. The wait for [witnesses of the log](bug-unnoticed-parent-loss.md) ended as early.
 
 **Fix.** The first Hello restarts the period, and so does the first of each further child within it, until half have answered. Regions share the code.
+In one run with it, the parent refused 2,016 flows of the cut, against 2,290 and 5,820 in those two. That run lost its sessions to [another bug](bug-unreachable-destination-shows-ok.md), and still had 62 transient false refusals.
 
 **Cost.** The flows of a child that is really absent are refused later, by the time that half of the children take to answer. A liar can lengthen the wait once, by 1.5 s, and only while
 more than half of the children are absent.

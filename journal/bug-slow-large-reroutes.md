@@ -27,6 +27,7 @@ The last two failed the independent checker: 318 `packet_crossed_failed_link` an
 
 On an idle host, `fiber-cut-double` passed it with 4.2 and 6.1 s at a build near this version, against 4.2 and 5.4 s for 0.3.0. The lab's own judge counted 1,901 violations in that run, whose kinds were not recorded.
 On a contended host both versions failed, with 8 to 43 handovers of domain leaders, and one run of `fiber-cut-domain-pause` with the newer build did not finish in 280 s.
-The final listings of both `fiber-cut-double` runs lacked acknowledged flows (`flow_missing`: 88, and 69 for 0.3.0). Whether those were lost, or the listing was late, is not traced.
+The final listings of both `fiber-cut-double` runs lacked acknowledged flows (`flow_missing`: 88, and 69 for 0.3.0). The likely cause is a final listing that failed: on a machine that was starved on purpose, it got 503 for 10 s, and the same violation followed.
+That run did not show that the parent still had the flows.
 
 **Tests.** `RerouteBoundTest.flowIsReroutedWhileParentIsDown` is expected to fail. The simulator has no CPU time, so only `lab run` shows the others.

@@ -13,6 +13,12 @@ observes the last leg.
 
 **Cost.** They are `unknown` although they may forward. While a child is absent, its parent scans the routes every 0.5 s.
 
+One run of `wolders` `fiber-cut-domain-pause` then passed the independent checker with a p99 of 7.9 s. Release 0.3.0 took 5.6 s on another machine; the scans' share is not measured.
+
+**A regression of the first version.** After a restart with 120,000 flows, every child counted as silent before the first could connect, and each Hello then scanned all flows. The 40 Hellos took 6 to 8 s
+in three runs, and in two of them all sessions timed out. A destination now counts only once some child has reported, and a Hello without findings causes no scan of its own.
+They then took 1.9 s in one run. Only `wolders` `fiber-cut-parent-down` shows this, since the simulator has no CPU time.
+
 **Test.** `InteriorVerificationTest.domainWithoutControllersMakesTheFlowsThatEndThereUnknown`.
 
 **Limit.** Nothing reports the cut, so these flows are neither repaired nor switched to their standby until the domain returns.

@@ -49,6 +49,9 @@ public final class FindingTracker {
 
     private long nextScanNs;
 
+    /** Until a child has reported, every flow is unknown because of its source, so none needs a scan for its destination. */
+    private boolean hasReport;
+
     public FindingTracker(ParentContext context, UpdateEngine engine) {
         this.context = context;
         this.engine = engine;
@@ -76,10 +79,11 @@ public final class FindingTracker {
         }
     }
 
-    /** A child's first findings apply at once, before its Hello makes the restored flows healthy. */
+    /** A child's first findings, if it has any, apply at once, before its Hello makes the restored flows healthy. */
     public void onFindings(Child child, Findings findings, long nowNs) {
         pendingByDomain[child.number] = findings;
-        if (findingsByDomain[child.number] == null) {
+        hasReport = true;
+        if (findingsByDomain[child.number] == null && !findings.equals(Findings.getDefaultInstance())) {
             applyFindings(nowNs);
         }
     }
@@ -225,7 +229,7 @@ public final class FindingTracker {
             return false;
         }
         int lastDomain = context.topology().getToDomain(route.getLinks(route.getLinksCount() - 1));
-        return lastDomain != context.topology().getOutsideDomain() && isSilent(lastDomain);
+        return hasReport && lastDomain != context.topology().getOutsideDomain() && isSilent(lastDomain);
     }
 
     /** A leg ID counts only in {@code domain}, so that no child can name a path that does not cross it. */
