@@ -26,3 +26,14 @@ The wait in `IngressTest` is the interval of the report that it then checks, wit
 | `BehaviorTest.labelFloodExceedsReservationOnlyWithoutMeters` | It took its limit from the formula under test. | A literal limit. |
 
 The other changes follow a new signature, or a documented value such as the drain time of 4 s, and are as strict as before.
+
+## A second review
+
+Another model that wrote none of the changes read those of the checkers again.
+
+| Check | Finding | Result |
+| --- | --- | --- |
+| The judge's refusals | It excused every pinned flow that had once had a path, and counted former members of a diversity group. | It searches a pinned flow's former paths, and counts only present members. `RelatedFlowsTest` shows both. |
+| The simulator's pending deletes | The ingress of any past revision excused one. | Only that of the last installed revision, or a later one, does. |
+| The rate of a flood | The earlier limit was back for one of four cases. | The expected-to-fail test has all of them. |
+| A hop's burst | It grew from 17, 257 and 474 kbit to 60, 607 and 2,471, so that [conforming flows](bug-conforming-flows-lose-packets.md) lose nothing. A neighbour can use it to delay its class. | An open breach of containment: `QueueAndMeterTest.burstOfANeighbourIsShort` has the earlier limits, and is expected to fail. |

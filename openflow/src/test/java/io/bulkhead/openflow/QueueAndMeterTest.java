@@ -63,7 +63,25 @@ class QueueAndMeterTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void floodOfShortestFramesStaysWithinReservationWithItsLabels() {
-        assertThat(sendFlood(16, true).bitsPerSecond()).isLessThanOrEqualTo(16_000 + 512 / DURATION_S);
+        for (int reservedKbps : List.of(16, 240, 1000)) {
+            for (boolean isFromNeighbour : List.of(true, false)) {
+                assertThat(sendFloodToNewDomain(reservedKbps, isFromNeighbour).bitsPerSecond())
+                        .isLessThanOrEqualTo(1000L * reservedKbps + 512 / DURATION_S);
+            }
+        }
+    }
+
+    /** A hop's burst holds an honest backlog, and a neighbour can send as much at will, which delays its whole class. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void burstOfANeighbourIsShort() {
+        assertThat(sendFloodToNewDomain(16, true).burstBits()).isLessThanOrEqualTo(17_000);
+        assertThat(sendFloodToNewDomain(240, true).burstBits()).isLessThanOrEqualTo(257_000);
+        assertThat(sendFloodToNewDomain(1000, true).burstBits()).isLessThanOrEqualTo(474_000);
+    }
+
+    private static Flood sendFloodToNewDomain(int reservedKbps, boolean isFromNeighbour) {
+        return new QueueAndMeterTest().sendFlood(reservedKbps, isFromNeighbour);
     }
 
     private record Flood(long burstBits, long bitsPerSecond) {}

@@ -141,8 +141,7 @@ final class RefusalCheck {
             int source = network.getEndpointSwitch(flow.getSource());
             FlowHistory history = refusal.history();
             if (run.faults().lacksController(flow, fromUs, toUs)
-                    || run.faults().getSwitchDown(source).overlaps(fromUs, toUs)
-                    || isPinnedToLostPath(history, flow, toUs)) {
+                    || run.faults().getSwitchDown(source).overlaps(fromUs, toUs)) {
                 return new Verdict(history, new FlatSearch.Result(List.of(), true));
             }
             IntPredicate isUsable = createCapacityTest(history, flow, freeKbps, fromUs, toUs);
@@ -154,13 +153,24 @@ final class RefusalCheck {
             if (!flow.getDiversityGroup().isEmpty()) {
                 isUsable = isUsable.and(createGroupTest(history, flow, fromUs, toUs));
             }
+            if (flow.getPinned()) {
+                isUsable = isUsable.and(createPinTest(history, toUs));
+            }
             return new Verdict(history, search.findPaths(flow, isUsable, budget));
         });
     }
 
-    /** A pinned flow that has had a path takes no other by itself. */
-    private static boolean isPinnedToLostPath(FlowHistory history, FlowSpec flow, long timeUs) {
-        return flow.getPinned() && !getReservedArcs(history, -NEVER, timeUs).isEmpty();
+    /** Tests whether a pinned flow may take an arc. Once it has had paths, it returns only to its last full set of them. */
+    private static IntPredicate createPinTest(FlowHistory history, long timeUs) {
+        List<TracedPath> paths = List.of();
+        for (TableState table : history.getTables()) {
+            if (table.startUs() <= timeUs && table.getPaths().size() >= paths.size()) {
+                paths = table.getPaths();
+            }
+        }
+        IntSet arcs = new IntOpenHashSet();
+        paths.forEach(path -> arcs.addAll(IntList.of(path.arcs())));
+        return arc -> arcs.isEmpty() || arcs.contains(arc);
     }
 
     /** Tests whether an arc has room for {@code flow}, which may use the reservations of {@code direction}. */
@@ -177,7 +187,9 @@ final class RefusalCheck {
         IntSet risks = new IntOpenHashSet();
         IntSet switches = new IntOpenHashSet();
         for (FlowHistory member : membersByGroup.getOrDefault(flow.getDiversityGroup(), List.of())) {
-            if (!member.equals(history)) {
+            if (!member.equals(history)
+                    && member.getPossibleFlows(fromUs, toUs).stream()
+                            .anyMatch(other -> other.getDiversityGroup().equals(flow.getDiversityGroup()))) {
                 getReservedArcs(member, fromUs, toUs).forEach(arc -> {
                     risks.addAll(getLinkRisks(arc));
                     switches.addAll(IntList.of(network.getTail(arc), network.getHead(arc)));

@@ -6,6 +6,7 @@ import static io.bulkhead.lab.judge.RunBuilder.VIA_B;
 import static io.bulkhead.lab.judge.RunBuilder.VIA_C;
 import static io.bulkhead.lab.judge.RunBuilder.createFlow;
 import static io.bulkhead.lab.judge.RunBuilder.createPath;
+import static io.bulkhead.model.FlowState.INSTALLED;
 import static io.bulkhead.model.FlowState.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -103,6 +104,28 @@ class RelatedFlowsTest {
                 .setState("f", END_MS, 1, REFUSED);
 
         assertThat(run.judge().getViolationCounts()).isEmpty();
+    }
+
+    @Test
+    void catchesRefusalOfAPinnedFlowWhosePathIsUp() {
+        run.install(createFlow("f").setPinned(true), VIA_A, null)
+                .setPaths("f", 5000, null, null)
+                .setState("f", 5100, 1, REFUSED)
+                .setState("f", END_MS, 1, REFUSED);
+
+        assertThat(run.judge().getViolationCounts()).containsKey(Violation.FALSE_REFUSAL);
+    }
+
+    @Test
+    void catchesRefusalOfAMemberAfterAnotherHasLeft() {
+        run.install(createMember("f"), VIA_A, null)
+                .install(createMember("g"), VIA_C, null)
+                .refuse(createMember("h"))
+                .change("g", 2000, 2, createMember("g").clearDiversityGroup())
+                .setState("g", 2100, 2, INSTALLED)
+                .setState("g", END_MS, 2, INSTALLED);
+
+        assertThat(run.judge().getViolationCounts()).containsKey(Violation.FALSE_REFUSAL);
     }
 
     private RunBuilder installBidirectionalFlow() {

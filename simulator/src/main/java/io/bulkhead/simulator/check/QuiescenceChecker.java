@@ -190,7 +190,8 @@ public final class QuiescenceChecker {
         return spec == null
                 ? record == null
                         || record.getState() == FlowState.DELETED
-                        || (record.getDeleteRequested() && history.hasSpec(this::hasPoweredOffIngress))
+                        || (record.getDeleteRequested()
+                                && history.hasSpecSince(history.getOldestLiveIndex(), this::hasPoweredOffIngress))
                 : record != null
                         && record.getSpec().equals(spec)
                         && record.getRevision() == history.getLatestRevision()

@@ -72,7 +72,13 @@ final class RequestHistory {
     }
 
     boolean hasSpec(Predicate<FlowSpec> predicate) {
-        return requests.stream().anyMatch(request -> request.spec != null && predicate.test(request.spec));
+        return hasSpecSince(0, predicate);
+    }
+
+    boolean hasSpecSince(int fromIndex, Predicate<FlowSpec> predicate) {
+        return requests.stream()
+                .skip(fromIndex)
+                .anyMatch(request -> request.spec != null && predicate.test(request.spec));
     }
 
     /** Returns whether a put of {@code key} follows the request that got {@code revision}, whose acknowledgement may be missing. */
