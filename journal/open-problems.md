@@ -34,6 +34,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A flow stays `ok` although a switch with correct tables [drops its packets](bug-late-interior-findings.md), or although it is [above its latency bound](bug-latency-above-bound.md),
   if all links of a switch are slow or the delay varies widely, as it seems to [on overloaded cores](bug-slow-route-degrades-every-flow.md).
 - An idle flow [stays `degraded`](bug-idle-route-stays-degraded.md) for over 900 s after a short total loss in its source's region.
+- A flow into an unreachable domain [shows `ok` briefly](bug-restart-shows-ok.md) after a restart of its parent.
 - A [repaired path can be shut](bug-repaired-path-shut.md) for up to 0.9 s after its repair.
 - Avoiding a switch with a full label table also excludes legs that could share its segments, so a false refusal is possible. So it is beside an overloaded region, and for the
   capacity of failed routes while the top group is down.
