@@ -1,14 +1,20 @@
-# With regions, a restore interrupts a flow that was created again since the backup
+# With regions, a restore interrupted a flow that was created again since the backup
 
-This bug is open. **Found by** a model tester, on Open vSwitch.
+**Found by** a model tester, on Open vSwitch.
 
 **Symptom.** After a backup of the top group, a flow was deleted, and put again with the same match. The restore interrupted each such flow
-between regions for 0.65 to 0.8 s. With two tiers it loses nothing.
+between regions for 0.65 to 0.8 s. The recovery without a backup did so to every flow of a region. With two tiers neither lost a packet.
 
-**Cause**, from reading the code. The flow has a new key, and the backup has the old one. `PathAdopter` recognizes the flow by its match. But
-`InheritedFlows` finds a region's flows only by key, so the region removes the new key's flow, and installs the old key's afterwards.
+**Cause.** The flow has a new key, and the backup has the old one. `PathAdopter` recognizes the flow by its match. But
+`InheritedFlows` removed the new key's flow, and installed the old key's afterwards.
 
-**No fix was tried.** A region would have to move a flow's paths to another key, in its log and at its child. That changes the recovery protocol, and
-there was no time to test it.
+**Fix.** The region moves the flow, with its paths, to the assigned key, and logs the former key in `Inheritance.former_keys`. It ends the
+source's session first, so no message uses both keys. Whenever a Hello lists a former key, the child gets an assignment, so this survives
+an absent child and a new leader. A region that has lost state too takes the former key from its child's survey.
 
-**Test.** `RestoredParentTest.restoreInterruptsNoRecreatedFlowOfARegion` is expected to fail. `restoreInterruptsNoRecreatedFlow` passes with two tiers.
+**Cost.** One more session for each such source after a restore, and a new field of a region's flow record. Records without it read as before.
+
+**Tests.** `RestoredParentTest.restoreInterruptsNoRecreatedFlowOfARegion` and `parentWithoutABackupTakesOverTheFlowsThatArePutAgain`.
+
+**Limit.** Only the simulator nests regions. There, packets are still lost if the top group and an inner region are restored together, and the outer
+one is not. By reading, the outer one has deleted the backup's key at the inner one before the top group assigns it. The test omits that case.

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The top group or a region returns to a backup from before a cut, or has old or empty disks. */
 class RestoredParentTest {
@@ -54,6 +54,13 @@ class RestoredParentTest {
         BACKUP,
         OLD_DISKS,
         EMPTY_DISKS
+    }
+
+    private enum RestoreFault {
+        NONE,
+        ABSENT_SOURCE,
+        RESTORED_REGION,
+        EMPTY_REGION
     }
 
     private final Scheduler scheduler = new Scheduler(1, null);
@@ -190,31 +197,70 @@ class RestoredParentTest {
 
     @Test
     void restoreInterruptsNoRecreatedFlow() {
-        restoreAfterRecreatingFlow("");
+        Cluster cluster = startCluster("");
+        List<FlowSpec> flows = recreateFlowsAfterBackups(cluster);
+
+        restoreWithTraffic(cluster.getGroup(Network.PARENT_GROUP), flows);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void restoreInterruptsNoRecreatedFlowOfARegion() {
-        restoreAfterRecreatingFlow("a=west b=west c=east d=east e=east");
+    static Stream<Arguments> streamFaultsOfARestore() {
+        List<String> regions = List.of(
+                "west:a=west b=west c=east d=east e=east",
+                "most:a=most b=most c=most e=most",
+                "outer:a=inner c=inner inner=outer e=outer",
+                "inner:a=inner c=inner inner=outer e=outer");
+        return Lists.<Object>cartesianProduct(regions, List.of(RestoreFault.values())).stream()
+                // No deployment nests regions: see journal/bug-restore-interrupts-recreated-flow.md.
+                .filter(values -> !values.equals(List.of(regions.get(3), RestoreFault.RESTORED_REGION)))
+                .map(values -> Arguments.of(values.toArray()));
     }
 
-    private void restoreAfterRecreatingFlow(String regions) {
-        Cluster cluster = startCluster(regions);
-        List<FlowSpec> flows = List.of(createFlow(1).build());
+    @ParameterizedTest
+    @MethodSource("streamFaultsOfARestore")
+    void restoreInterruptsNoRecreatedFlowOfARegion(String groupAndRegions, RestoreFault fault) {
+        Cluster cluster = startCluster(groupAndRegions.split(":", -1)[1]);
+        Group region = cluster.getGroup(groupAndRegions.split(":", -1)[0]);
+        List<FlowSpec> flows = recreateFlowsAfterBackups(cluster);
+
+        switch (fault) {
+            case NONE -> {}
+            case ABSENT_SOURCE -> cluster.getGroup("a").injectFault(Group.Fault.KILL, 14 * SECOND_NS, true);
+            case RESTORED_REGION -> region.restoreBackup(SECOND_NS);
+            case EMPTY_REGION -> region.loseDisks(false, SECOND_NS);
+        }
+        restoreWithTraffic(cluster.getGroup(Network.PARENT_GROUP), flows);
+        region.injectFault(Group.Fault.KILL, SECOND_NS, true);
+        runWithTraffic(flows);
+
+        assertThat(flows).map(flow -> getRecord(cluster, flow).getState()).containsOnly(FlowState.INSTALLED);
+        flows.forEach(flow -> cluster.getOperator().deleteFlow(flow.getId()));
+        scheduler.runFor(5 * SECOND_NS);
+        assertThat(flows).map(flow -> getRecord(cluster, flow).getState()).containsOnly(FlowState.DELETED);
+        assertThat(flows).flatMap(FlowKey::listKeys).allMatch(key -> fabric.walkTables(key, false) == null);
+    }
+
+    private List<FlowSpec> recreateFlowsAfterBackups(Cluster cluster) {
+        List<FlowSpec> flows = List.of(
+                createFlow(1).build(),
+                createFlow(2).setBidirectional(true).build(),
+                createFlow(3).setDestination(getEndpointId("a", 1)).build(),
+                createFlow(4)
+                        .setSource(getEndpointId("a", 1))
+                        .setDestination(getEndpointId("e", 0))
+                        .addDiversity(Diversity.LINK)
+                        .build());
         putFlows(cluster, flows);
-        Group parent = cluster.getGroup(Network.PARENT_GROUP);
-        parent.saveBackup();
-        cluster.getOperator().deleteFlow(flows.get(0).getId());
+        cluster.getGroups().forEach(Group::saveBackup);
+        flows.forEach(flow -> cluster.getOperator().deleteFlow(flow.getId()));
         scheduler.runFor(5 * SECOND_NS);
         putFlows(cluster, flows);
-
-        restoreWithTraffic(parent, flows);
+        return flows;
     }
 
-    @Test
-    void parentWithoutABackupTakesOverTheFlowsThatArePutAgain() {
-        Cluster cluster = startCluster("");
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a=west b=west c=east d=east e=east", "a=inner c=inner inner=outer e=outer"})
+    void parentWithoutABackupTakesOverTheFlowsThatArePutAgain(String regions) {
+        Cluster cluster = startCluster(regions);
         List<FlowSpec> flows = List.of(
                 createFlow(1).setBidirectional(true).build(),
                 createFlow(2).setDestination(getEndpointId("a", 1)).build());

@@ -115,7 +115,9 @@ final class InheritedFlows implements RouteTable.Listener {
     /** Takes the request and the epoch of one of {@code Hello.adopted_flows}. A status follows. */
     void assignFlow(FlowAssignment assignment) {
         Ingress request = assignment.getRequest();
-        if (assignment.getProvisionalKey() != request.getFlowKey()) {
+        UnknownFlow unknown = unknownFlows.get(assignment.getProvisionalKey());
+        if (assignment.getProvisionalKey() != request.getFlowKey()
+                && !tryChangeKey(assignment.getProvisionalKey(), request.getFlowKey())) {
             removeFlow(assignment.getProvisionalKey());
         }
         Flow flow = findOrCreateFlow(request, true);
@@ -124,6 +126,11 @@ final class InheritedFlows implements RouteTable.Listener {
         }
         if (!flow.isDeleteRequested()) {
             adoptRequest(flow, request);
+            Ingress entry = unknown == null ? request : unknown.surveyed().getRequest();
+            // An entry with revision 0 has a provisional key, which its child may issue again.
+            if (entry.getFlowKey() != flow.key && entry.getRevision() != 0) {
+                getInherited(flow).addFormerKey(entry.getFlowKey());
+            }
         }
         getInherited(flow).reportedStatus = null;
         getInherited(flow).ownsAdoptedEntry |= assignment.getProvisionalKey() != flow.key;
@@ -133,6 +140,20 @@ final class InheritedFlows implements RouteTable.Listener {
         }
         getInherited(flow).needsAssignment = false;
         engine.invalidateFlow(flow);
+    }
+
+    /** A restored parent has another key for a flow that was deleted and put again since the backup. The paths must stay. */
+    private boolean tryChangeKey(long formerKey, long key) {
+        Flow flow = flows.findByKey(formerKey);
+        if (flow == null
+                || flow.isDeleteRequested()
+                || StateRecovery.isUnsurveyed(flow)
+                || flows.findByKey(key) != null) {
+            return false;
+        }
+        context.sessionCloser().accept(context.children().getSource(flow), "the key of one of its flows has changed");
+        engine.requests.changeInheritedKey(flow, key, context.environment().getTimeNs());
+        return true;
     }
 
     void receiveIngress(Ingress ingress) {

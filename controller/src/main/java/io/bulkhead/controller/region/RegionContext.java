@@ -2,6 +2,7 @@ package io.bulkhead.controller.region;
 
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
+import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Deadlines;
 import io.bulkhead.controller.parent.child.NetworkChanges;
@@ -15,6 +16,7 @@ import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.update.FailureHandler;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.function.BiConsumer;
 
 /** The parts of a parent that its side toward the group above shares. */
 public record RegionContext(
@@ -31,7 +33,8 @@ public record RegionContext(
         TrustRegistry trust,
         Deadlines deadlines,
         ReserveRounds rounds,
-        UpdateEngine engine) {
+        UpdateEngine engine,
+        BiConsumer<Child, String> sessionCloser) {
     FailureHandler failures() {
         return engine.failures;
     }

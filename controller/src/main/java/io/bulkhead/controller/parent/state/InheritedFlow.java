@@ -6,6 +6,8 @@ import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Inheritance;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a region knows of one flow beyond what the top group would: its dealings with its parent. */
@@ -39,11 +41,24 @@ public final class InheritedFlow {
 
     public boolean needsReview;
 
+    private List<Long> formerKeys;
+
     private InheritedFlow(int depth, Inheritance record) {
         this.depth = depth;
         isReverse = record.getReverse();
         epoch = record.getEpoch();
         isDelegated = record.getDelegated();
+        formerKeys = List.copyOf(record.getFormerKeysList());
+    }
+
+    /** Returns the keys that a restored parent has replaced, under which the source may still have the flow. */
+    public List<Long> getFormerKeys() {
+        return formerKeys;
+    }
+
+    public void addFormerKey(long key) {
+        formerKeys =
+                Stream.concat(formerKeys.stream(), Stream.of(key)).distinct().toList();
     }
 
     /** The source of {@code spec} must be in the region. */
@@ -70,6 +85,7 @@ public final class InheritedFlow {
                 .setEpoch(epoch)
                 .setDelegated(isDelegated)
                 .setReverse(isReverse)
+                .addAllFormerKeys(formerKeys)
                 .setDestinationIp(destination.getIp())
                 .build();
     }

@@ -6,6 +6,7 @@ import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Inheritance;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -59,6 +60,15 @@ public final class RequestEditor {
         Flow flow = InheritedFlow.createFlow(topology, key, spec, inheritance);
         flows.addFlow(flow);
         return flow;
+    }
+
+    /** Adds a copy of a region's flow, with its logged paths, under the unused {@code key}. */
+    public Flow copyFlow(Flow flow, long key, PathEditor paths, long nowNs) {
+        Flow copy =
+                restoreFlow(FlowRecords.toRecord(flow).toBuilder().setKey(key).build(), paths, nowNs);
+        Objects.requireNonNull(copy.inherited).addFormerKey(flow.key);
+        log.markDirty(copy);
+        return copy;
     }
 
     /** {@code spec} must have the flow's match. */

@@ -47,11 +47,10 @@ final class DomainRecovery {
     /** Returns the Hello's statuses. That of an assigned flow has its real key, and is unconfirmed until the domain answers. */
     List<IngressStatus> assignFlows() {
         List<IngressStatus> statuses = hello.getReport().getIngressesList();
-        if (hello.getAdoptedFlowsCount() == 0) {
+        Map<Long, EntryMatch> matches = collectUnassignedMatches();
+        if (matches.isEmpty()) {
             return statuses;
         }
-        Map<Long, EntryMatch> matches = new HashMap<>();
-        hello.getAdoptedFlowsList().forEach(flow -> matches.put(flow.getFlowKey(), new EntryMatch(flow)));
         ListMultimap<EntryMatch, Flow> candidates = ArrayListMultimap.create();
         child.ingressFlows.stream()
                 .filter(direction -> direction.getEpoch() > 0 && !direction.isRemoved())
@@ -76,6 +75,18 @@ final class DomainRecovery {
                     .orElse(status));
         }
         return assigned;
+    }
+
+    /** Returns, by the child's key, the match of each flow that needs an assignment if the Hello has its status. */
+    private Map<Long, EntryMatch> collectUnassignedMatches() {
+        Map<Long, EntryMatch> matches = new HashMap<>();
+        for (Flow direction : child.ingressFlows) {
+            if (direction.getInherited() != null) {
+                direction.getInherited().getFormerKeys().forEach(key -> matches.put(key, new EntryMatch(direction)));
+            }
+        }
+        hello.getAdoptedFlowsList().forEach(flow -> matches.put(flow.getFlowKey(), new EntryMatch(flow)));
+        return matches;
     }
 
     private static boolean hasActivePath(Flow direction, IngressStatus status) {

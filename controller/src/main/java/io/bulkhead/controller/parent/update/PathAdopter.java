@@ -100,7 +100,8 @@ final class PathAdopter {
 
     private static boolean mayOwnEntry(Flow direction, SurveyedFlow surveyed) {
         InheritedFlow inherited = direction.getInherited();
-        if (inherited == null) {
+        if (inherited == null
+                || inherited.getFormerKeys().contains(surveyed.getRequest().getFlowKey())) {
             return true;
         }
         boolean isConfirmed = !inherited.needsAssignment

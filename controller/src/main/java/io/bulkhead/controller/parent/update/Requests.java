@@ -90,6 +90,17 @@ public final class Requests {
         return context.requests.addInheritedFlow(key, spec, inheritance);
     }
 
+    /** Moves a region's flow to the unused {@code key}. Its source must have no session, and gets the key with the next. */
+    public void changeInheritedKey(Flow flow, long key, long nowNs) {
+        context.paths.awaitIngress(context.requests.copyFlow(flow, key, context.paths, nowNs));
+        requestDelete(flow);
+        flow.copyHeldPaths().stream()
+                .filter(path -> Retirer.isSelectable(path, true))
+                .forEach(context.paths::releasePath);
+        context.paths.confirmRemoval(flow);
+        context.requests.completeDelete(flow);
+    }
+
     /** Passes a commit of a region's parent on to the flow's ingress, which must have answered all earlier ones. */
     public void commitInheritedPaths(Flow flow, List<Path> keptPaths, List<PathRecord> newPaths, long nowNs) {
         context.schedule.invalidateFlow(flow);
