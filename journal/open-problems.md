@@ -53,7 +53,6 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - Meters round up, and no ledger reserves the excess: 1 kbit/s for each flow, and 2 kbit/s for each route.
 - The [drain time](bug-move-drops-queued-packets.md) counts at most 10 s of a path's latency.
 - Flows do not leave a [disconnected switch](bug-disconnected-switch-shows-ok.md) that has lost its tables, or a cut link in an [unreachable destination](bug-unreachable-destination-shows-ok.md).
-- With regions, a restore [interrupts a recreated flow](bug-restore-interrupts-recreated-flow.md).
 - A [backlog](bug-backlog-taken-for-loss.md) of over 750 ms fails a new route's probe. One beyond its class's delay, or in a domain without controllers, shows as loss,
   and one at a saturated link can make an honest domain `suspect`.
 
