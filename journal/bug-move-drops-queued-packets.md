@@ -11,7 +11,7 @@ keeps the bursts that it finds. Unused hops and legs stay as long. A path or leg
 
 **Rejected.** Holding the reservation for 4 s: flows that need the capacity after a cut would wait or be refused.
 
-**Cost.** Old entries occupy the tables for 4 s, and a lowered hop takes a second modification. At most 10 s of latency count, so that a false claim holds no capacity for
+**Cost.** Old entries occupy the tables for 4 s, and a lowered hop takes a second modification. At most 10 s of latency count [beyond the first leg](bug-long-first-leg-drain.md), so that a false claim holds no capacity for
 long. A new parent leader does not know the latency of the paths that its predecessor was draining, and allows them only the 4 s.
 
 **Tests.** `ConformingTrafficTest.moveDropsNoQueuedPacket` and `deletionDropsNoPacketOnLongPath`; `MeterChangeTest.loweredHopPassesQueuedPacketsForDrainTime`.

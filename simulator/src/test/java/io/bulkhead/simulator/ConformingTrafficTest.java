@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flows within their rate and burst lose no packet. The links have no queues, so a backlog is an extra latency. */
 class ConformingTrafficTest {
@@ -95,17 +94,18 @@ class ConformingTrafficTest {
 
     @Test
     void deletionDropsNoPacketOnLongPath() {
-        assertDeletionDropsNoPacket(6_000_000);
+        assertDeletionDropsNoPacket(6_000_000, Map.of());
     }
 
-    /** The drain time counts at most 10 s of latency. */
+    /** The limit of 10 s on a claimed latency does not apply to the first leg. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void deletionDropsNoPacketOnPathBeyondDrainTime() {
-        assertDeletionDropsNoPacket(18_000_000);
+        assertDeletionDropsNoPacket(18_000_000, Map.of());
+        assertDeletionDropsNoPacket(18_000_000, REGIONS);
+        assertDeletionDropsNoPacket(18_000_000, Map.of("a", "west", "e", "west"));
     }
 
-    private void assertDeletionDropsNoPacket(int latencyUs) {
+    private void assertDeletionDropsNoPacket(int latencyUs, Map<String, String> regionIds) {
         NetworkBuilder builder = new NetworkBuilder();
         var source = builder.addDomain("a", 3);
         var destination = builder.addDomain("e", 2);
@@ -114,7 +114,7 @@ class ConformingTrafficTest {
         builder.addLink(source.get(2), destination.get(1), 100, NARROW_KBPS, List.of());
         builder.addLink(destination.get(0), destination.get(1), 100, NARROW_KBPS, List.of());
         Network network = builder.build();
-        Simulation simulation = new ContainmentFixture(network).simulation;
+        Simulation simulation = new ContainmentFixture(network, regionIds).simulation;
         FlowSpec spec = createFlow(1, 1_000).toBuilder()
                 .setMaxLatencyUs(latencyUs + 1_000)
                 .build();

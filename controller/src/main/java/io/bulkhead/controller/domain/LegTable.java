@@ -5,7 +5,6 @@ import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 
 import com.google.common.collect.Lists;
 import io.bulkhead.controller.Environment;
-import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.replication.StoreContents;
@@ -379,7 +378,7 @@ final class LegTable {
         if (--installed.referenceCount == 0) {
             installed.drainedAtNs = environment.getTimeNs()
                     + environment.getDomainSettings().legDrainNs()
-                    + QueueModel.getDrainedLatencyNs(installed.leg.getLatencyUs());
+                    + installed.leg.getLatencyUs() * 1000L;
             drainingLegs.put(installed.leg.getId(), installed);
         }
     }

@@ -1,6 +1,8 @@
 package io.bulkhead.controller.parent.state;
 
 import com.google.common.base.Preconditions;
+import com.google.common.primitives.UnsignedInts;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.RegionLeg;
@@ -36,6 +38,9 @@ public final class Path {
     @Nullable
     Impairment impairment;
 
+    /** Within the flow's bound, and without later corrections, since the source may lie. */
+    private final int agreedFirstLegLatencyUs;
+
     private PathRecord record;
     private PathState state;
     private Validity validity = Validity.VALID;
@@ -46,6 +51,7 @@ public final class Path {
         this.record = record;
         version = record.getVersion();
         bandwidthKbps = record.getBandwidthKbps();
+        agreedFirstLegLatencyUs = UnsignedInts.min(record.getFirstLegLatencyUs(), flow.getSpec().getMaxLatencyUs());
         this.route = route;
         this.state = state;
         this.createdNs = createdNs;
@@ -53,6 +59,12 @@ public final class Path {
 
     public PathRecord getRecord() {
         return record;
+    }
+
+    /** The first leg counts in full. The rest is limited like the wait for a route's probe, which a slower route fails. */
+    long getDrainedLatencyNs() {
+        return agreedFirstLegLatencyUs * 1000L
+                + QueueModel.getDrainedLatencyNs((long) record.getLatencyUs() - agreedFirstLegLatencyUs);
     }
 
     void setRecord(PathRecord corrected) {

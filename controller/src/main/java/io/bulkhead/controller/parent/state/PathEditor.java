@@ -2,7 +2,6 @@ package io.bulkhead.controller.parent.state;
 
 import com.google.common.base.Preconditions;
 import io.bulkhead.model.MeterLimit;
-import io.bulkhead.model.QueueModel;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
@@ -184,7 +183,7 @@ public final class PathEditor {
             releasePath(path);
         } else {
             leaveState(path, PathState.DRAINING);
-            long latencyNs = QueueModel.getDrainedLatencyNs(path.getRecord().getLatencyUs());
+            long latencyNs = path.getDrainedLatencyNs();
             if (latencyNs > drainNs) {
                 longPaths.add(new DrainingPath(path, clock.getAsLong() + latencyNs));
             } else {
