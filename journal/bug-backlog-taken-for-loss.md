@@ -48,4 +48,15 @@ loses all its packets and has no other path stays `degraded` and is not refused.
 saturated link reports it.
 
 A model-made tester also saw such a backlog make its honest domain `suspect`. Excusing a domain that reports a saturated link would let a blackhole evade detection for
-good, so that was not tried. `saturatedLinkMakesNoDomainSuspect` is expected to fail.
+good. `saturatedLinkMakesNoDomainSuspect` is expected to fail.
+
+## Attempts at the three open tests
+
+Each attempt made its test pass, and was discarded. In each case the parent has the same inputs for a backlog as for a fault, until the queued packets arrive. That is after 2.5 s
+or more, and a flow must leave a fault within 2 s.
+
+| Test | Attempt | Result |
+| --- | --- | --- |
+| `backlogFailsNoNewRoute` | A new route's probe gets the delay of its class. | A domain that drops probes held flows beyond its deadline: six tests failed, in `DeadlineEvasionTest`, `BehaviorTest`, `BlackholeTest` and `RerouteBoundTest`. |
+| `backlogInADomainWithoutControllersIsNoLoss` | Only the long timeout applies across a domain without a session. | Flows stayed on a cut in such a domain: `BlackholeTest.idleFlowLeavesCutInDomainWithoutControllers` and `DetectionTest.stormOfOwnFlowsDoesNotDelayDetection` failed. |
+| `saturatedLinkMakesNoDomainSuspect` | A timeout beside a reported saturated link is not held against the domain. | The link is interior, so only the domain's own word shows it. A blackhole that claims one, and drops the checks' probes, would never be suspected. The test's own domain delivers none of those packets. |

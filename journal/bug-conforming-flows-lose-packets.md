@@ -23,7 +23,7 @@ cannot carry every host's full rate. One of three things must give:
 | --- | --- |
 | Reserve 68/60 of each request | Refuses flows that fit by the documented rule, and leaves upgraded links 13% overbooked. |
 | Meter at the full rate, and reserve as before | A neighbour can overload a full link by 13%, at the cost of other domains' flows. |
-| Meter after the push | Not built. A switch may apply a push only at the output. It would also take a second entry for each flow, and still not pass the full rate. |
+| Meter after the push | [Open vSwitch still meters first](bug-meter-limits.md). It would also take a second entry for each flow, and still not pass the full rate. |
 
 **Cost.** A flood of 60-byte frames can exceed a reservation by about 1 kbit/s for each flow and 2 kbit/s for each route. A neighbour's burst can delay its class
 by up to that class's delay, and queues must hold 5.5 s instead of 1.1 s. `Hop` and `InheritedRouteRecord` have two more fields; records without them get an estimate.
