@@ -51,7 +51,8 @@ public final class Path {
         this.record = record;
         version = record.getVersion();
         bandwidthKbps = record.getBandwidthKbps();
-        agreedFirstLegLatencyUs = UnsignedInts.min(record.getFirstLegLatencyUs(), flow.getSpec().getMaxLatencyUs());
+        agreedFirstLegLatencyUs =
+                UnsignedInts.min(record.getFirstLegLatencyUs(), flow.getSpec().getMaxLatencyUs());
         this.route = route;
         this.state = state;
         this.createdNs = createdNs;
