@@ -46,7 +46,7 @@ public record Certificates(Deployment deployment) {
     public Path rotate(String process) throws IOException {
         X509Certificate previous = readCertificate(process);
         Path directory = getDirectory(process);
-        if (!Files.exists(deployment.getAuthorityDirectory())) {
+        if (deployment.isExternal()) {
             deleteAnsweredRequests();
             Path requestFile = deployment.getRequestFile(process);
             SigningRequests.create(getIdentity(previous), directory.resolve(PemFiles.NEXT_KEY), requestFile);
@@ -130,20 +130,7 @@ public record Certificates(Deployment deployment) {
      */
     public List<String> install(Path signedDirectory) throws IOException {
         Deployment signed = Deployment.open(signedDirectory);
-        List<String> processes = signed.listProcessNames();
-        for (String process : processes) {
-            if (!Files.exists(getDirectory(process).resolve(PemFiles.NEXT_KEY))) {
-                throw new IOException(process + " has no outstanding signing request in " + deployment.root());
-            }
-            Path certificateFile =
-                    signed.getProcess(process).getCredentialsDirectory().resolve(PemFiles.CERTIFICATE);
-            if (!PemFiles.readCertificate(certificateFile)
-                    .getPublicKey()
-                    .equals(SigningRequests.read(deployment.getRequestFile(process))
-                            .publicKey())) {
-                throw new IOException(certificateFile + " does not answer " + deployment.getRequestFile(process));
-            }
-        }
+        List<String> processes = listAnsweredRequests(signed);
         List<Identity> superseded = new ArrayList<>();
         for (String process : processes) {
             if (Files.exists(getDirectory(process).resolve(PemFiles.CERTIFICATE))) {
@@ -167,6 +154,37 @@ public record Certificates(Deployment deployment) {
             certifyForSwitches(process);
         }
         replaceAuthorities(superseded);
+        return processes;
+    }
+
+    /** Skips the certificates that an earlier {@link #sign} has left in {@code signed}. */
+    private List<String> listAnsweredRequests(Deployment signed) throws IOException {
+        List<String> processes = new ArrayList<>();
+        for (String process : signed.listProcessNames()) {
+            X509Certificate certificate = new Certificates(signed).readCertificate(process);
+            Path requestFile = deployment.getRequestFile(process);
+            boolean isOutstanding = Files.exists(getDirectory(process).resolve(PemFiles.NEXT_KEY));
+            if (isOutstanding
+                    && certificate
+                            .getPublicKey()
+                            .equals(SigningRequests.read(requestFile).publicKey())) {
+                processes.add(process);
+            } else if (!Files.exists(getDirectory(process).resolve(PemFiles.CERTIFICATE))
+                    || certificate
+                                    .getSerialNumber()
+                                    .compareTo(readCertificate(process).getSerialNumber())
+                            > 0) {
+                throw new IOException(
+                        isOutstanding
+                                ? signed.getProcess(process)
+                                                .getCredentialsDirectory()
+                                                .resolve(PemFiles.CERTIFICATE) + " does not answer " + requestFile
+                                : process + " has no outstanding signing request in " + deployment.root());
+            }
+        }
+        if (processes.isEmpty()) {
+            throw new IOException(signed.root() + " answers no outstanding signing request in " + deployment.root());
+        }
         return processes;
     }
 

@@ -26,6 +26,7 @@ public record Deployment(Path root) {
     public static final int DEFAULT_GATEWAY_COUNT = 2;
 
     static final String CONTRACT_SUFFIX = ".contract.json";
+    private static final String BOUNDARY_DIRECTORY = "boundaries";
 
     /**
      * Writes a new deployment to {@code root}, which may exist but must not hold one. A domain of {@code flat} that
@@ -83,6 +84,7 @@ public record Deployment(Path root) {
         writer.writeFiles((identity, hosts, directory) -> SigningRequests.create(
                 identity, directory.resolve(PemFiles.NEXT_KEY), deployment.getRequestFile(identity.name())));
         deployment.writeOwnContract(inventory);
+        JsonFiles.write(deployment.getOwnBoundaryFile(), boundary);
         return deployment;
     }
 
@@ -172,6 +174,25 @@ public record Deployment(Path root) {
         }
     }
 
+    /** Returns whether this is the deployment of an external domain, which has signing requests instead of the authority. */
+    public boolean isExternal() {
+        return !Files.exists(getAuthorityDirectory());
+    }
+
+    /** Returns the domains that have a boundary file, sorted. */
+    public List<String> listExternalDomains() throws IOException {
+        Path directory = root.resolve(BOUNDARY_DIRECTORY);
+        if (!Files.isDirectory(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.toString().endsWith(".json"))
+                    .map(file -> directory.relativize(file).toString().replaceFirst("\\.json$", ""))
+                    .sorted()
+                    .toList();
+        }
+    }
+
     /** Returns the addresses of each replica and gateway, by process name. */
     public Map<String, List<Address>> readListenAddresses() throws IOException {
         Map<String, List<Address>> addresses = new TreeMap<>();
@@ -210,7 +231,12 @@ public record Deployment(Path root) {
     }
 
     public Path getBoundaryFile(String domain) {
-        return root.resolve("boundaries").resolve(domain + ".json");
+        return root.resolve(BOUNDARY_DIRECTORY).resolve(domain + ".json");
+    }
+
+    /** In an external domain's deployment, holds the {@link DomainBoundary} as last applied. */
+    public Path getOwnBoundaryFile() {
+        return root.resolve("applied-boundary.json");
     }
 
     public Path getContractFile(String domain) {

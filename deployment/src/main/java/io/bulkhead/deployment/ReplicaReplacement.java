@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.bulkhead.transport.Address;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,31 +15,49 @@ import org.jspecify.annotations.Nullable;
 
 /** Prepares a new machine to take over the name of a lost replica. The group's membership stays the same. */
 public record ReplicaReplacement(Deployment deployment, String name) {
+    /** The processes whose configuration has changed, and the external domains whose boundary file has. */
+    public record Changes(List<String> processes, List<String> externalDomains) {}
+
     /**
-     * Revokes the replica's certificates, so that the old machine cannot return, and issues a new one.
+     * Revokes the replica's certificates, so that the old machine cannot return, and issues a new one. An external domain
+     * gets a signing request instead, and leaves both to the parent's operator.
      *
      * @param host where the replica runs from now on, or null if that is unchanged
-     * @return the processes whose configuration has changed
      */
-    public List<String> replace(@Nullable String host) throws IOException {
+    public Changes replace(@Nullable String host) throws IOException {
         if (!ProcessNames.isReplica(name) || !deployment.listProcessNames().contains(name)) {
             throw new IllegalArgumentException("the deployment has no replica '" + name + "'");
         }
         Map<JsonNode, JsonNode> movedAddresses = host == null ? Map.of() : planAddresses(host);
         Certificates certificates = new Certificates(deployment);
-        certificates.revoke(name);
+        if (!deployment.isExternal()) {
+            certificates.revoke(name);
+        }
         certificates.rotate(name);
-        List<String> changed = new ArrayList<>();
+        List<String> processes = new ArrayList<>();
         for (String process : deployment.listProcessNames()) {
-            ProcessDirectory directory = deployment.getProcess(process);
-            JsonNode config = directory.readConfig(JsonNode.class);
-            JsonNode newConfig = replaceValues(config.deepCopy(), movedAddresses);
-            if (!newConfig.equals(config)) {
-                directory.writeConfig(newConfig);
-                changed.add(process);
+            if (rewriteFile(deployment.getProcess(process).getConfigFile(), movedAddresses)) {
+                processes.add(process);
             }
         }
-        return changed;
+        List<String> externalDomains = new ArrayList<>();
+        for (String domain : deployment.listExternalDomains()) {
+            if (rewriteFile(deployment.getBoundaryFile(domain), movedAddresses)) {
+                externalDomains.add(domain);
+            }
+        }
+        return new Changes(processes, externalDomains);
+    }
+
+    /** Returns whether {@code file} has changed. */
+    private static boolean rewriteFile(Path file, Map<JsonNode, JsonNode> replacements) throws IOException {
+        JsonNode content = JsonFiles.read(file, JsonNode.class);
+        JsonNode newContent = replaceValues(content.deepCopy(), replacements);
+        if (newContent.equals(content)) {
+            return false;
+        }
+        JsonFiles.write(file, newContent);
+        return true;
     }
 
     private Map<JsonNode, JsonNode> planAddresses(String host) throws IOException {

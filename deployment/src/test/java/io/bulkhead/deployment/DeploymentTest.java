@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DeploymentTest {
     private final Path root;
@@ -196,13 +195,9 @@ final class DeploymentTest {
     @Test
     void rotationInAnExternalDomainLeavesOnlyOutstandingRequests() throws IOException {
         Deployment utility = createUtilityWithoutDomains();
-        DomainBoundary boundary = JsonFiles.read(utility.getBoundaryFile("north"), DomainBoundary.class);
-        Deployment north = Deployment.createExternal(
-                root.resolve("north"), boundary, split.domains(), HostList.createLoopback(18_000));
+        Deployment north = createExternalNorth(utility);
         Path requests = north.root().resolve("requests");
-        new Certificates(utility).sign("north", listFiles(requests), root.resolve("signed"));
         Certificates certificates = new Certificates(north);
-        certificates.install(root.resolve("signed"));
 
         Path first = certificates.rotate("controller-north-1");
         Path second = certificates.rotate("controller-north-2");
@@ -213,13 +208,78 @@ final class DeploymentTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void replacementOnAnotherHostUpdatesTheBoundaryFiles() throws IOException {
         Deployment utility = createUtilityWithoutDomains();
 
-        new ReplicaReplacement(utility, "controller-parent-1").replace("127.0.0.2");
+        var changes = new ReplicaReplacement(utility, "controller-parent-1").replace("127.0.0.2");
 
+        assertThat(changes.externalDomains()).containsExactly("carrier", "north");
         assertThat(Files.readString(utility.getBoundaryFile("carrier"))).contains("127.0.0.2");
+    }
+
+    @Test
+    void externalDomainTakesMovedParentAddressesAndKeepsEditedOnes() throws IOException {
+        Deployment utility = createUtilityWithoutDomains();
+        Deployment north = createExternalNorth(utility);
+        ProcessDirectory replica = north.getProcess("controller-north-1");
+        String edited =
+                replica.readConfig(ControllerConfig.class).parents().get(1).toString();
+        Files.writeString(
+                replica.getConfigFile(),
+                Files.readString(replica.getConfigFile()).replace(edited, "nat:1"));
+        new ReplicaReplacement(utility, "controller-parent-1").replace("127.0.0.2");
+        var update =
+                new ParentAddressUpdate(north, JsonFiles.read(utility.getBoundaryFile("north"), DomainBoundary.class));
+        assertThat(update.planConfigs()).hasSize(3);
+
+        update.writeConfigs();
+
+        assertThat(replica.readConfig(ControllerConfig.class).parents())
+                .map(address -> address.host())
+                .containsExactly("127.0.0.2", "nat", "127.0.0.1", "127.0.0.1");
+        assertThat(update.planConfigs()).isEmpty();
+    }
+
+    @Test
+    void replacementInAnExternalDomainWritesASigningRequest() throws IOException {
+        Deployment utility = createUtilityWithoutDomains();
+        Deployment north = createExternalNorth(utility);
+        String name = "controller-north-1";
+
+        var changes = new ReplicaReplacement(north, name).replace("spare");
+        new Certificates(utility).revoke(name);
+        new Certificates(utility).sign("north", List.of(north.getRequestFile(name)), root.resolve("replaced"));
+        new Certificates(north).install(root.resolve("replaced"));
+
+        assertThat(changes.processes()).contains("controller-north-2", "switches-north");
+        assertThat(new Certificates(north).isRevoked(name)).isFalse();
+        assertThat(isAcceptedBySwitches(north, "north", name)).isTrue();
+    }
+
+    @Test
+    void installSkipsEarlierCertificatesInTheSignedDirectory() throws IOException {
+        Deployment utility = createUtilityWithoutDomains();
+        Certificates certificates = new Certificates(createExternalNorth(utility));
+        Path signed = root.resolve("signed");
+        List<Path> requests = List.of(certificates.rotate("controller-north-1"));
+        certificates.rotate("controller-north-2");
+        new Certificates(utility).sign("north", requests, signed);
+
+        assertThat(certificates.install(signed)).containsExactly("controller-north-1");
+
+        assertThatThrownBy(() -> certificates.install(signed)).hasMessageContaining("answers no outstanding");
+        new Certificates(utility).sign("north", requests, signed);
+        assertThatThrownBy(() -> certificates.install(signed))
+                .hasMessageContaining("controller-north-1 has no outstanding");
+    }
+
+    private Deployment createExternalNorth(Deployment utility) throws IOException {
+        DomainBoundary boundary = JsonFiles.read(utility.getBoundaryFile("north"), DomainBoundary.class);
+        Deployment north = Deployment.createExternal(
+                root.resolve("north"), boundary, split.domains(), HostList.createLoopback(18_000));
+        new Certificates(utility).sign("north", listFiles(north.root().resolve("requests")), root.resolve("signed"));
+        new Certificates(north).install(root.resolve("signed"));
+        return north;
     }
 
     private Deployment createUtilityWithoutDomains() throws IOException {
@@ -321,7 +381,9 @@ final class DeploymentTest {
     void movesAReplacedReplicaInEveryConfiguration() throws IOException {
         Deployment deployment = createDeployment(HostList.createLoopback(17_000));
 
-        List<String> changed = new ReplicaReplacement(deployment, "controller-north-2").replace("spare");
+        List<String> changed = new ReplicaReplacement(deployment, "controller-north-2")
+                .replace("spare")
+                .processes();
 
         assertThat(changed)
                 .containsExactly(

@@ -1,10 +1,12 @@
 package io.bulkhead.cli.deployment;
 
+import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.DomainBoundary;
 import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.deployment.JsonFiles;
+import io.bulkhead.deployment.ParentAddressUpdate;
 import io.bulkhead.deployment.administration.NetworkUpdate;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.network.Inventories;
@@ -13,6 +15,7 @@ import io.bulkhead.model.network.NetworkFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,6 +53,7 @@ final class NetworkApplyCommand implements Callable<Integer> {
     private PlacementOptions placement;
 
     private @Nullable DomainInventory externalInventory;
+    private @Nullable ParentAddressUpdate addressUpdate;
 
     @Override
     public Integer call() throws IOException {
@@ -62,6 +66,9 @@ final class NetworkApplyCommand implements Callable<Integer> {
             update.getChanges()
                     .forEach((group, changes) -> changes.forEach(change -> output.println(group + ": " + change)));
             update.getNewDomainIds().forEach(domain -> output.println(domain + ": write its directories"));
+            List<ControllerConfig> configs = addressUpdate == null ? List.of() : addressUpdate.planConfigs();
+            configs.forEach(config -> output.println(
+                    config.name() + ": set parents in config.json to " + config.parents() + ", which needs a restart"));
             update.getUncheckedDomainIds()
                     .forEach(domain -> output.println(
                             "Warning: " + domain + " did not answer, so its network and its drains were not checked."));
@@ -73,8 +80,11 @@ final class NetworkApplyCommand implements Callable<Integer> {
                 if (externalInventory != null) {
                     writeOwnContract(externalInventory, deployment, output);
                 }
+                if (addressUpdate != null) {
+                    addressUpdate.writeConfigs();
+                }
             }
-            if (update.getChanges().isEmpty() && update.getNewDomainIds().isEmpty()) {
+            if (update.getChanges().isEmpty() && update.getNewDomainIds().isEmpty() && configs.isEmpty()) {
                 output.println("No changes.");
             } else {
                 output.println(isConfirmed ? "Applied." : "Nothing was changed. Add --yes to apply.");
@@ -101,6 +111,7 @@ final class NetworkApplyCommand implements Callable<Integer> {
         if (boundaryFile != null) {
             DomainBoundary boundary = JsonFiles.read(boundaryFile, DomainBoundary.class);
             externalInventory = boundary.selectInventory(split.domains());
+            addressUpdate = new ParentAddressUpdate(deployment, boundary);
             update.planDomain(externalInventory, boundary);
             for (String id : boundary.findOmittedIds(externalInventory)) {
                 spec.commandLine()

@@ -40,15 +40,28 @@ public final class ReplicaCommand {
                     String host,
             @Parameters(paramLabel = "REPLICA", description = "For example controller-parent-2.") String name)
             throws IOException {
-        List<String> changed = new ReplicaReplacement(Deployment.open(directory), name).replace(host);
+        Deployment deployment = Deployment.open(directory);
+        ReplicaReplacement.Changes changes = new ReplicaReplacement(deployment, name).replace(host);
         var output = spec.commandLine().getOut();
+        if (deployment.isExternal()) {
+            output.println("Send " + deployment.getRequestFile(name)
+                    + " to the parent's operator, who runs 'certificate revoke " + name
+                    + "' and then 'certificate sign'. The old key is valid until then.");
+            output.println("Run 'certificate install', and copy " + name
+                    + "/tls/crl.pem into the tls directory of each other process.");
+        } else {
+            output.println("Copy authority/crl.pem into the tls directory of each process that runs elsewhere.");
+            Certificates certificates = new Certificates(deployment);
+            certificates
+                    .listAffectedAuthorities(List.of(certificates.readIdentity(name)))
+                    .forEach(authority -> output.println(authority.describeInstallation()));
+        }
         output.println("Start " + name + " from its directory, without data. It copies the state from its group.");
-        output.println("Copy authority/crl.pem into the tls directory of each process that runs elsewhere.");
-        Certificates certificates = new Certificates(Deployment.open(directory));
-        certificates
-                .listAffectedAuthorities(List.of(certificates.readIdentity(name)))
-                .forEach(authority -> output.println(authority.describeInstallation()));
-        changed.forEach(process -> output.println("Changed config.json of " + process));
+        changes.processes().forEach(process -> output.println("Changed config.json of " + process));
+        for (String domain : changes.externalDomains()) {
+            output.println("Send " + deployment.getBoundaryFile(domain) + " to the operator of " + domain
+                    + ", who runs 'network apply --boundary'.");
+        }
     }
 
     @Command(
