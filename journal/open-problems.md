@@ -73,7 +73,6 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - Loss inside a domain is found slowly: about 1 minute at 10%, and 10 minutes at 1%.
 - Admission assumes the unit's heap for a child of which it has [no record](bug-limit-of-absent-child.md). The routes that enter a region can [exhaust its heap](bug-region-heap-entering-routes.md).
 - The API has no conditional release, so the [console](bug-console.md) can clear evidence that arrives during its request.
-- `replica replace --host` does not update an external carrier. In a carrier's own directory, `replica replace` failed once; that is not traced.
 - A group waits if [the peer that recorded a stop](bug-stop-record-lost.md) crashes, and a lying parent replica can [keep a restarted one from recovering](bug-liar-blocks-recovery.md).
 - Losing the directories of the parent, of every gateway and of every child revives the tokens that were revoked after the backup.
 - An overloaded network [never settled](../docs/scaling.md) in release 0.2.0. Those runs were not repeated.
