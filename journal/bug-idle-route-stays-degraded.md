@@ -13,16 +13,20 @@ the top group did not check the routes that a region reports. Only the probes of
 
 **Test.** `LossRecoveryTest`.
 
-## In the source's region (open)
+## In the source's region
 
 **Found by** seed 94005514 of the same run.
 
-**Symptom.** After a short total loss inside the region in which a route starts, an idle flow shows `degraded` for over 900 s. Without regions it takes 7 s.
+**Symptom.** After a short total loss inside the region in which a route starts, an idle flow showed `degraded` for over 900 s. Without regions it takes 7 s.
 
 **Cause.** That region sends probes, but they arrive outside it, so its packets settle only after the 3 s timeout. Its lower bound of the loss is then loose by the
 14 probes of that time, and each must be outweighed by 512 packets.
 
 **Failed attempt.** The short timeout for such routes let the seed pass. But a busy flow then recovered after 213 s instead of 33, and an idle one after a partial loss
-after 208 s instead of 121. The region would have to learn of its probes' arrival.
+after 208 s instead of 121.
 
-**Test.** `LossRecoveryTest.idleFlowIsOkAgainAfterAShortTotalLossInItsSourceRegion`, which is expected to fail.
+**Fix.** While such a route is impaired, the short timeout sets the bound from which its loss-free packets are counted. Proofs of loss keep the long one.
+
+**Cost.** The region pings the switches of the route's domains during those checks.
+
+**Test.** `LossRecoveryTest.idleFlowIsOkAgainAfterAShortTotalLossInItsSourceRegion`.

@@ -11,7 +11,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LossRecoveryTest {
     /** With regions, only the destination's sees the loss, and it cannot send a probe on the route. */
@@ -38,14 +37,12 @@ class LossRecoveryTest {
         assertRecoveryFromShortTotalLoss(Map.of());
     }
 
-    /** The source's region sees no probe arrive, so its lower bound of the loss is loose by 3 s of probes. */
+    /** The source's region sees no probe arrive. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void idleFlowIsOkAgainAfterAShortTotalLossInItsSourceRegion() {
         assertRecoveryFromShortTotalLoss(Map.of("a", "west", "c", "west", "d", "west", "e", "east"));
     }
 
-    /** A failed set-up throws no AssertionError. */
     private static void assertRecoveryFromShortTotalLoss(Map<String, String> regionIds) {
         ChainFixture fixture = new ChainFixture(Conditions.FAST, regionIds, "200 a c d e");
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);

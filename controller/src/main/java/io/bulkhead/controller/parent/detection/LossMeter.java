@@ -331,6 +331,20 @@ final class LossMeter {
         return losses;
     }
 
+    /** Starts the count of {@link #isLossFree} from the packets that {@code timeouts} settles. It proves no loss by them. */
+    void raiseRecoveryBounds(Timeouts timeouts) {
+        for (Pair pair : pairs) {
+            List<Reading> downstream = readings.get(pair.toIndex);
+            if (!downstream.isEmpty()) {
+                Reading received = getLast(downstream);
+                Reading sent = findLastBefore(readings.get(pair.fromIndex), findSettledNs(pair, received, timeouts));
+                if (sent != null) {
+                    pair.maxLowerBound = Math.max(pair.maxLowerBound, getOffset(sent, received));
+                }
+            }
+        }
+    }
+
     /** Passes the pairs in which the latest {@link #findLosses} saw a silence, proven or not. */
     void forEachSilentPair(BiConsumer<Integer, Integer> consumer) {
         for (Pair pair : pairs) {

@@ -200,6 +200,10 @@ final class RouteCheck {
         meter.setMaxDelayNs(getMaxDelayNs());
         // A region cannot probe a route that starts outside it.
         boolean canProbe = children.findSession(route.getSourceDomain()) != null;
+        if (canProbe && route.isInherited && route.isImpairedForAllPaths()) {
+            // Its probes may arrive outside the region, and so settle no packet.
+            meter.raiseRecoveryBounds(timeouts);
+        }
         List<Loss> losses = meter.findLosses(
                 (fromIndex, toIndex, endNs) -> {
                     hasMissingPackets = true;
