@@ -1,35 +1,99 @@
 package io.bulkhead.simulator;
 
-import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.FlowHealth.Level;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Conditions;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The health that a restarted parent shows. A failed set-up throws no AssertionError. */
+/** The health that a restarted parent shows. */
 class RestoredHealthTest {
+    private static final Map<String, String> REGION_IDS = Map.of("a", "west", "b", "west", "d", "east", "e", "east");
+
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowIntoAbsentDomainStaysUnknown() {
         ChainFixture fixture = new ChainFixture("200 a b e");
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
-        fixture.cluster.getGroup("e").injectFault(Group.Fault.KILL, 60_000 * MS, true);
+        killGroup(fixture, "e", 60_000);
+
+        assertThat(collectLevelsAcrossRestart(fixture, flow, Network.PARENT_GROUP))
+                .containsExactly(Level.UNKNOWN);
+    }
+
+    @Test
+    void flowFromAbsentDomainStaysUnknown() {
+        ChainFixture fixture = new ChainFixture("200 a b e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        killGroup(fixture, "a", 60_000);
+
+        assertThat(collectLevelsAcrossRestart(fixture, flow, Network.PARENT_GROUP))
+                .containsExactly(Level.UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"e, east", "a, west", "d e, east"})
+    void flowOfAbsentDomainStaysUnknownAfterARestartOfItsRegion(String domainIds, String regionId) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, REGION_IDS, "200 a b d e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        List.of(domainIds.split(" ", -1)).forEach(id -> killGroup(fixture, id, 60_000));
+
+        assertThat(collectLevelsAcrossRestart(fixture, flow, regionId)).containsExactly(Level.UNKNOWN);
+    }
+
+    /** The domain returns after the region's Hello. */
+    @Test
+    void downAccessPortIsNotOkAfterARestartOfItsRegion() {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, REGION_IDS, "200 a b d e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        fixture.fabric.setAccessPortUp(flow.getDestination(), false);
+        fixture.scheduler.schedule(5_000 * MS, () -> List.of("d", "e").forEach(id -> killGroup(fixture, id, 4_000)));
+
+        assertThat(collectLevelsAcrossRestart(fixture, flow, "east")).containsOnly(Level.DOWN, Level.UNKNOWN);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(Level.DOWN);
+    }
+
+    @Test
+    void flowWithTheMatchOfAPendingDeleteIsUnknown() {
+        ChainFixture fixture = new ChainFixture("200 a b e");
+        FlowSpec deleted = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        killGroup(fixture, "a", 30_000);
+        fixture.deleteFlow(deleted, 1_000);
+        FlowSpec flow = fixture.putFlow(deleted.toBuilder().setId("successor"), 0);
+        FlowSpec unrelated = fixture.putFlow(fixture.createFlow("a", "e"), 0);
+
+        assertThat(collectLevelsAcrossRestart(fixture, flow, Network.PARENT_GROUP))
+                .containsExactly(Level.UNKNOWN);
+        assertThat(fixture.isForwarding(flow)).isTrue();
+        assertThat(fixture.getRecord(unrelated).hasHealth()).isFalse();
+
+        fixture.runForMs(20_000);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(fixture.getRecord(flow).hasHealth()).isFalse();
+    }
+
+    private static void killGroup(ChainFixture fixture, String groupId, long durationMs) {
+        fixture.cluster.getGroup(groupId).injectFault(Group.Fault.KILL, durationMs * MS, true);
+    }
+
+    /** Restarts the group after 5 s, and returns the flow's levels from then on. */
+    private static Set<Level> collectLevelsAcrossRestart(ChainFixture fixture, FlowSpec flow, String groupId) {
         fixture.runForMs(5_000);
-        checkState(fixture.getRecord(flow).getHealth().getLevel() == Level.UNKNOWN);
         Set<Level> levels = EnumSet.noneOf(Level.class);
         fixture.repeatTask(
                 20, () -> levels.add(fixture.getRecord(flow).getHealth().getLevel()));
-
-        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 1_000 * MS, true);
+        killGroup(fixture, groupId, 1_000);
         fixture.runForMs(10_000);
-
-        assertThat(levels).containsExactly(Level.UNKNOWN);
+        return levels;
     }
 }

@@ -40,6 +40,9 @@ final class FindingRelay {
             return;
         }
         scannedNs = nowNs;
+        if (isHello) {
+            tracker.onRegionHello();
+        }
         Findings findings = collectFindings();
         if (isHello || !findings.equals(reportedFindings)) {
             reportedFindings = findings;

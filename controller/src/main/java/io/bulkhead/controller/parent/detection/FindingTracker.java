@@ -47,7 +47,11 @@ public final class FindingTracker {
     /** The directions that had a finding in the latest scan. */
     private final Set<Flow> affectedFlows = new ObjectLinkedOpenHashSet<>();
 
+    /** The flows that still have their restored health. */
+    private final List<Flow> restoredFlows = new ArrayList<>();
+
     private long nextScanNs;
+    private boolean hasSentHello;
 
     /** Until a child has reported, every flow is unknown because of its source, so none needs a scan for its destination. */
     private boolean hasReport;
@@ -63,20 +67,22 @@ public final class FindingTracker {
         Arrays.setAll(changeLimits, unused -> new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS));
     }
 
-    /** Keeps the restored flows' access ports down until their domains have reported to this controller. */
+    /** Keeps the restored flows' health until each child has reported to this controller, or counts as silent. */
     public void restoreFindings() {
         for (Child child : context.children().getAll()) {
             for (Flow flow : child.ingressFlows) {
-                FlowHealth health = flow.getHealth();
-                int domain = flow.destination.getDomain();
-                if (health != null
-                        && health.getCause() == Cause.ACCESS_PORT_DOWN
-                        && domain != context.topology().getOutsideDomain()) {
-                    engine.reportHealth(flow, domain, health);
-                    affectedFlows.add(flow);
+                if (flow.owner == flow && flow.getHealth() != null) {
+                    engine.setRestoredHealth(flow, flow.getHealth());
+                    restoredFlows.add(flow);
                 }
             }
         }
+    }
+
+    /** A region's Hello replaces its earlier findings, so from then on a child that has not reported counts as silent. */
+    public void onRegionHello() {
+        hasSentHello = true;
+        hasReport = true;
     }
 
     /** A child's first findings, if it has any, apply at once, before its Hello makes the restored flows healthy. */
@@ -97,10 +103,18 @@ public final class FindingTracker {
                 nextScanNs = nowNs;
             }
         }
-        if (nowNs - nextScanNs >= 0) {
+        boolean endsRestoration = !restoredFlows.isEmpty()
+                && hasReport
+                && context.children().getAll().stream()
+                        .allMatch(child -> child.hasHadSession() || !child.isFailingOver(nowNs));
+        if (nowNs - nextScanNs >= 0 || endsRestoration) {
             nextScanNs = nowNs + SCAN_INTERVAL_NS;
             addAffectedFlows();
             affectedFlows.removeIf(direction -> !submitFindings(direction));
+        }
+        if (endsRestoration) {
+            restoredFlows.forEach(flow -> engine.setRestoredHealth(flow, null));
+            restoredFlows.clear();
         }
     }
 
@@ -175,7 +189,8 @@ public final class FindingTracker {
     /** Returns whether the child has been without a session for longer than a failover takes. */
     public boolean isSilent(int domain) {
         Child child = context.children().getChild(domain);
-        return child.getSession() == null && !child.isFailingOver(context.getTimeNs());
+        return child.getSession() == null
+                && (!child.isFailingOver(context.getTimeNs()) || (hasSentHello && !child.hasHadSession()));
     }
 
     /** A region leaves the paths of the group above to that group, which knows their latency. */

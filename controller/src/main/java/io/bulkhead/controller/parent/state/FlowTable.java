@@ -1,7 +1,9 @@
 package io.bulkhead.controller.parent.state;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
@@ -41,6 +43,7 @@ public final class FlowTable {
     private final Int2ObjectMap<Set<Flow>> directionsBySource = new Int2ObjectOpenHashMap<>();
     private final Int2IntOpenHashMap directionCountsByEndpoint = new Int2IntOpenHashMap();
     private final Multiset<String> supersededIds = HashMultiset.create();
+    private final SetMultimap<Match, Flow> pendingDeletesByMatch = HashMultimap.create();
     private final int[] stateCounts = new int[FlowState.values().length];
     private Consumer<Flow> changeListener = flow -> {};
 
@@ -90,6 +93,11 @@ public final class FlowTable {
                 && supersededIds.contains(flow.getSpec().getId());
     }
 
+    /** Returns whether a switch may still forward the packets of {@code direction} for a flow that is being deleted. */
+    public boolean hasPendingDeleteWithMatch(Flow direction) {
+        return pendingDeletesByMatch.containsKey(new Match(direction));
+    }
+
     public int countFlows(FlowState state) {
         return stateCounts[state.getNumber()];
     }
@@ -114,6 +122,8 @@ public final class FlowTable {
             // A flow the other way on the same port would overlap the replies, so that match is taken too.
             if (!flow.isDeleteRequested) {
                 flowsByMatch.put(new Match(direction), flow);
+            } else if (flow.state != FlowState.DELETED) {
+                pendingDeletesByMatch.put(new Match(direction), flow);
             }
         }
     }
@@ -125,7 +135,12 @@ public final class FlowTable {
     }
 
     void releaseMatches(Flow flow) {
-        flow.getDirections().forEach(direction -> flowsByMatch.remove(new Match(direction), flow));
+        for (Flow direction : flow.getDirections()) {
+            Match match = new Match(direction);
+            if (flowsByMatch.remove(match, flow)) {
+                pendingDeletesByMatch.put(match, flow);
+            }
+        }
     }
 
     void releaseId(Flow flow) {
@@ -137,6 +152,7 @@ public final class FlowTable {
     /** Leaves only what a tombstone needs. */
     void removeDirections(Flow flow) {
         for (Flow direction : flow.getDirections()) {
+            pendingDeletesByMatch.remove(new Match(direction), flow);
             if (getDirections(direction.source.getDomain()).remove(direction)) {
                 directionCountsByEndpoint.addTo(direction.source.getNumber(), -1);
             }

@@ -94,6 +94,10 @@ final class FlowTask implements Flow.Attachment {
     @Nullable
     FlowHealth destinationHealth;
 
+    /** The health in the flow's restored record, until the children have had time to report. */
+    @Nullable
+    FlowHealth restoredHealth;
+
     /** The paths that crossed a disconnected switch in the latest scan of the findings. */
     List<Path> unverifiedPaths = List.of();
 

@@ -81,7 +81,7 @@ final class HealthTracker {
         if (isActivePathUnverified(flow) || (flow.getReverse() != null && isActivePathUnverified(flow.getReverse()))) {
             health = selectWorse(health, PATH_UNVERIFIED);
         }
-        context.log.publishHealth(flow, health);
+        context.log.publishHealth(flow, selectWorse(health, FlowTask.of(flow).restoredHealth));
     }
 
     /** Returns false if either direction has no path, since the flow is then known to be down. */
@@ -104,7 +104,7 @@ final class HealthTracker {
                         && !direction.owner.isCompliant());
         health = selectWorse(
                 health,
-                (isUnknown && direction.getEpoch() > 0) || task.isIngressUnread || task.unsurveyedChild != null
+                (isUnknown && mayHaveEntries(direction)) || task.isIngressUnread || task.unsurveyedChild != null
                         ? SOURCE_UNREACHABLE
                         : task.sourceHealth);
         List<Path> paths = direction.getPaths();
@@ -119,6 +119,10 @@ final class HealthTracker {
             }
         }
         return health;
+    }
+
+    private boolean mayHaveEntries(Flow direction) {
+        return direction.getEpoch() > 0 || context.parent.flows().hasPendingDeleteWithMatch(direction);
     }
 
     private static @Nullable FlowHealth selectWorse(@Nullable FlowHealth first, @Nullable FlowHealth second) {

@@ -122,6 +122,12 @@ public final class UpdateEngine {
         health.setFinding(direction, domain, finding);
     }
 
+    /** Keeps the health of {@code flow} from being better than {@code restoredHealth}. Null ends that. */
+    public void setRestoredHealth(Flow flow, @Nullable FlowHealth restoredHealth) {
+        FlowTask.of(flow).restoredHealth = restoredHealth;
+        health.refreshHealth(flow);
+    }
+
     /** Replaces the list of the paths of {@code direction} that cross a disconnected switch. */
     public void reportUnverifiedPaths(Flow direction, List<Path> paths) {
         FlowTask.of(direction).unverifiedPaths = List.copyOf(paths);
