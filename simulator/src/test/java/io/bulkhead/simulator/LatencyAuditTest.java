@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain b hides the latency of its interior, and the flow must leave it for c. */
 class LatencyAuditTest {
@@ -139,9 +138,8 @@ class LatencyAuditTest {
                 .toList();
     }
 
-    /** The audit discounts the spread of its samples, as that of queues and busy machines. */
+    /** One audit discounts the spread of its samples, as that of queues and busy machines. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void findsDelayThatVariesWidely() {
         ChainFixture fixture = new ChainFixture("200 a b");
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "b"), 500);

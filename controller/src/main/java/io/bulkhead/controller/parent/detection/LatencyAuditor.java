@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,12 @@ public final class LatencyAuditor {
 
     /** Delays that 30 queues add have a lower quartile of less than this many interquartile ranges. */
     private static final int SPREAD_MULTIPLE = 4;
+
+    /** Queues drain, so a delay that lasts for this many consecutive audits, or 24 s, counts whatever its spread. */
+    private static final int SERIES_AUDIT_COUNT = 4;
+
+    /** An audit's floor is its lower quartile less this, for the scheduling delays of busy machines, which can last. */
+    private static final long FLOOR_TOLERANCE_NS = 10 * Timing.MS;
 
     private static final FlowHealth SLOW_HEALTH = FlowHealth.newBuilder()
             .setLevel(FlowHealth.Level.DEGRADED)
@@ -120,6 +127,9 @@ public final class LatencyAuditor {
 
     /** Each marker has a new nonce, so that no domain can report one early. */
     private final Map<Long, Sample> samplesByMarker = new LinkedHashMap<>();
+
+    /** The floors of a route's latest audits, since it was last found fast. */
+    private final Map<Route, LongArrayList> floorsNsByRoute = new LinkedHashMap<>();
 
     private AuditPass pass;
     private long probedNs;
@@ -186,6 +196,7 @@ public final class LatencyAuditor {
             sample.audit.delaysNs.add(delayNs);
         } else if (delayNs - TOLERANCE_NS <= getClaimedNs(route) && !isImpaired(route)) {
             pass.recordFastRoute(route);
+            floorsNsByRoute.remove(route);
         } else if (Arrays.stream(route.domains).anyMatch(trust::isSuspect)) {
             // One domain's many slow routes must not delay the audit of another's.
             waitingRoutes.add(route);
@@ -206,6 +217,7 @@ public final class LatencyAuditor {
             passStartNs = nowNs;
             pass = new AuditPass(routes.getRoutes(), environment.getRandom());
             waitingRoutes.removeIf(route -> !route.isInUse());
+            floorsNsByRoute.keySet().removeIf(route -> !route.isInUse());
         }
         while (audits.size() < MAX_AUDIT_COUNT && !waitingRoutes.isEmpty()) {
             Route route = waitingRoutes.removeFirst();
@@ -264,6 +276,9 @@ public final class LatencyAuditor {
         if (audit.delaysNs.size() < SAMPLE_COUNT) {
             // The median, because the lower quartile of a few samples is their minimum, which one late marker sets.
             boolean isFast = audit.getQuartileNs(2) - TOLERANCE_NS <= claimedNs;
+            if (isFast) {
+                floorsNsByRoute.remove(route);
+            }
             return audit.probeCount >= MAX_PROBE_COUNT || (isFast && !isImpaired);
         }
         long measuredNs = quartileNs - SPREAD_MULTIPLE * (audit.getQuartileNs(3) - audit.getQuartileNs(1));
@@ -272,12 +287,26 @@ public final class LatencyAuditor {
             slowRouteCount++;
             attribution.recordDelay(route, nowNs);
         }
+        long floorNs = audit.getQuartileNs(1) - FLOOR_TOLERANCE_NS;
+        long provenNs = Math.max(measuredNs, extendSeries(route, floorNs));
         if (quartileNs <= boundNs && isImpaired) {
             failures.clearImpairment(route);
-        } else if (isImpaired || (measuredNs > boundNs && route.getImpairment() == null)) {
-            failures.impairRoute(route, createImpairment(route, measuredNs, quartileNs));
+        } else if (isImpaired || (provenNs > boundNs && route.getImpairment() == null)) {
+            failures.impairRoute(route, createImpairment(route, provenNs, quartileNs));
+        } else if (floorNs > boundNs && route.getImpairment() == null) {
+            waitingRoutes.add(route);
         }
         return true;
+    }
+
+    /** Adds an audit's floor to the route's series, and returns the least of a complete series, or 0. */
+    private long extendSeries(Route route, long floorNs) {
+        LongArrayList series = floorsNsByRoute.computeIfAbsent(route, unused -> new LongArrayList());
+        if (series.size() == SERIES_AUDIT_COUNT) {
+            series.removeLong(0);
+        }
+        series.add(floorNs);
+        return series.size() == SERIES_AUDIT_COUNT ? Collections.min(series) : 0;
     }
 
     /** A path's latency includes its first leg, which the probe skips. */
