@@ -16,10 +16,18 @@ such a leg shows `unknown`, with the new cause `path_unverified`.
 **Test.** `InteriorVerificationTest.disconnectedSwitchMakesTheFlowsThroughItUnknown`.
 
 A second model-made tester found that flows into a domain stayed `ok` for 20 s if all its switches fell silent at once. Those switches now count too, after at most 9 s:
-`silenceOfAllSwitchesMakesTheFlowsIntoTheirDomainUnknown`. In one run a flow from that domain returned to `ok` for 1.9 s as the connections closed; that is not traced.
+`silenceOfAllSwitchesMakesTheFlowsIntoTheirDomainUnknown`. In one run a flow from that domain returned to `ok` for 1.9 s as the connections closed, because the count of unanswered pings started anew with the next switch. It now continues: `flowFromADomainWithSilentSwitchesStaysUnknown`.
 
-## Still open
+## The flows did not move
 
-The flows do not move: `InteriorVerificationTest.flowLeavesADisconnectedSwitchThatHasLostItsTables` is expected to fail. Moving them at each
-disconnection would break the promise that a fault of the control plane moves no flow, so that was not tried. A move needs evidence of loss, such as
-counters at the ingress switch or at the neighbouring switches.
+Moving them at each disconnection would break the promise that a fault of the control plane moves no flow, so a move needs evidence of loss.
+
+**Fix.** Each switch has an entry that returns a loopback token to its sender. The neighbours of a disconnected switch send one every second. After five rounds without an answer,
+its legs count as lossy, and their flows move make-before-break. A flow that has no other path keeps its own, and stays `unknown`.
+
+**Cost.** One entry on each switch. A switch that stays disconnected across the upgrade lacks it, so its flows move without need, and without loss.
+
+**Limit.** A switch that keeps this entry and loses others is not found, nor one without a connected neighbour in its domain.
+
+**Tests.** In `InteriorVerificationTest`: `flowLeavesADisconnectedSwitchThatHasLostItsTables`, `firstAndLastLegsLeaveADisconnectedSwitchWithoutTables`,
+`flowThatNeedsADisconnectedSwitchWithoutTablesKeepsItsPath`.

@@ -14,7 +14,24 @@ at most 2 ms or one step apart, and consecutive around the previous arrival. A v
 **Cost.** New fields in `PathRecord`, `HeldLeg` and `LegProperties`. A path that an older release stored counts its first leg's declared latency as 0 until it is replaced.
 A late token costs more pings.
 
-**Still open.** The audit subtracts four interquartile ranges, so it misses a delay that varies widely, and is slow on a saturated machine. A smaller multiple would
-move flows whenever machines are busy. Latency on all links of one switch still looks like a slow control processor to its domain, which leaves local flows and first legs unprotected.
-
 **Tests.** `LatencyAuditTest.firstLegCountsTowardsTheBound`, `InteriorVerificationTest.flowLeavesALinkThatIsSlightlyTooSlow`.
+
+## A delay that varies widely
+
+**Cause.** The audit subtracts four interquartile ranges. A smaller multiple would move flows whenever machines are busy.
+
+**Fix.** The least lower quartile of four consecutive audits, less 10 ms, also impairs a route. It blames no domain. This takes at least 24 s, and a smaller excess is still missed.
+
+**Failed attempts.** An audit's least sample is too low, since one late marker sets it: 22 ms for a delay of 60 to 140 ms. The third least, less 10 ms, missed that delay too.
+
+**Test.** `LatencyAuditTest.findsDelayThatVariesWidely`.
+
+## Latency on all links of a switch
+
+**Cause.** A delay that all tokens of a switch share was discounted, because a slow control processor causes the same.
+
+**Fix.** Such links also get [loopback tokens](../docs/verification.md#links), which bypass the processor of one end.
+
+**Cost.** Two more tokens for each such link and round. A link is still missed if all links of both its ends are slow.
+
+**Test.** `InteriorVerificationTest.latencyOnAllLinksOfASwitchIsFound`.

@@ -22,3 +22,5 @@ They then took 1.9 s in one run. Only `wolders` `fiber-cut-parent-down` shows th
 **Test.** `InteriorVerificationTest.domainWithoutControllersMakesTheFlowsThatEndThereUnknown`.
 
 **Limit.** Nothing reports the cut, so these flows are neither repaired nor switched to their standby until the domain returns.
+No controller can fix that with this pipeline. A packet on the last leg ends at a host or at that domain's controllers, so every other controller has the same inputs with the cut as without it.
+One that moved the flow would thus also move it without the cut, which `FailStatic` forbids, and onto a standby that may be the cut one. A new path needs rules that only the absent domain can write.

@@ -117,6 +117,11 @@ public class ForwardingDataPlane implements DataPlane {
     }
 
     @Override
+    public boolean sendLoopbackToken(int switchNumber, int switchPort, long nonce) {
+        return delegate.sendLoopbackToken(switchNumber, switchPort, nonce);
+    }
+
+    @Override
     public void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead) {
         delegate.readPortCounters(switchNumber, onRead);
     }

@@ -174,6 +174,9 @@ public interface DataPlane {
     /** Sends {@code nonce} out of an interior port, to {@link Listener#onLinkToken}. Returns whether it was sent. */
     boolean sendLinkToken(int switchNumber, int switchPort, long nonce);
 
+    /** As {@link #sendLinkToken}, but the tables of the next switch return the token to the port that sent it. */
+    boolean sendLoopbackToken(int switchNumber, int switchPort, long nonce);
+
     /** Passes the counters of a switch's ports to {@code onRead}; never, if the switch does not provide them. */
     void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead);
 

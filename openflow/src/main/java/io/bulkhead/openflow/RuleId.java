@@ -26,6 +26,9 @@ public sealed interface RuleId {
     /** Samples the link tokens that arrive at access ports, for the controller. */
     record StrayTokenSampleId() implements RuleId {}
 
+    /** Returns a neighbouring switch's loopback tokens. */
+    record LoopbackId() implements RuleId {}
+
     record IngressId(FlowMatch match, long version) implements RuleId {}
 
     /** Admits the frames of one queue from an interior port, or all its other frames if {@code queueId} is 0. */

@@ -223,9 +223,53 @@ class InteriorVerificationTest {
         assertAllFlowsAreHealthy();
     }
 
-    /** The switch has the source's counter, so no loss is found. */
+    @ParameterizedTest
+    @CsvSource({"a1, false", "e1, false", "a1, true", "e1, true"})
+    void firstAndLastLegsLeaveADisconnectedSwitchWithoutTables(String switchId, boolean hasRegions) {
+        startCluster(hasRegions);
+        disconnectAndClearSwitch(switchId);
+        runSeconds(30);
+
+        assertThat(lostPacketCount).isPositive();
+        assertAllFlowsAreHealthy();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a0, false", "a3, false", "e3, false", "a0, true", "e3, true"})
+    void flowThatNeedsADisconnectedSwitchWithoutTablesKeepsItsPath(String switchId, boolean hasRegions) {
+        startCluster(hasRegions);
+        List<List<PathRecord>> paths = listPaths();
+        SwitchNode target = disconnectAndClearSwitch(switchId);
+        runSeconds(40);
+        assertThat(getRecord(REMOTE).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(getRecord(REMOTE).getHealth().getLevel()).isEqualTo(Level.UNKNOWN);
+
+        target.getHost().setIsolated(false);
+        runSeconds(20);
+        assertAllFlowsAreHealthy();
+        assertThat(listPaths()).isEqualTo(paths);
+    }
+
+    /** The driver closes the silent switches' connections one after another. {@code delayMs} varies the phase of its pings. */
+    @ParameterizedTest
+    @ValueSource(ints = {4_000, 5_000, 6_000, 7_000})
+    void flowFromADomainWithSilentSwitchesStaysUnknown(int delayMs) {
+        startCluster(false);
+        scheduler.runFor(delayMs * MILLISECOND_NS);
+        IntStream.range(0, 4)
+                .forEach(index -> fabric.getSwitch(INTERIOR_MARKER + "a" + index)
+                        .getHost()
+                        .setIsolated(true));
+        runSeconds(10);
+
+        for (int count = 0; count < 300; count++) {
+            assertHealth(BYSTANDER, Level.UNKNOWN, Cause.INGRESS_SWITCH_DISCONNECTED);
+            scheduler.runFor(100 * MILLISECOND_NS);
+        }
+    }
+
+    /** The switch has the source's counter, so only its neighbours' loopback tokens show the loss. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowLeavesADisconnectedSwitchThatHasLostItsTables() {
         NetworkBuilder builder = new NetworkBuilder();
         List<Switch> source = builder.addDomain("a", 3);
@@ -240,11 +284,8 @@ class InteriorVerificationTest {
         addFlow(createFlow(1, "host-a0", "host-e0"));
         runSeconds(3);
         checkState(lostPacketCount == 0);
-        SwitchNode exit = fabric.getSwitch(INTERIOR_MARKER + "a1");
 
-        exit.getHost().setIsolated(true);
-        exit.executeMessage(
-                Messages.FACTORY.buildFlowDelete().setTableId(TableId.ALL).build(), scheduler.getNowNs());
+        disconnectAndClearSwitch("a1");
         runSeconds(60);
         checkState(lostPacketCount > 0);
 
@@ -446,7 +487,6 @@ class InteriorVerificationTest {
 
     /** The tokens of all of the switch's links are equally late, as behind a slow control processor. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void latencyOnAllLinksOfASwitchIsFound() {
         startCluster(false);
         for (String neighbour : List.of("a1", "a2", "a3")) {
@@ -474,6 +514,14 @@ class InteriorVerificationTest {
         fixture.runForMs(60_000);
 
         assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(Cause.PACKET_LOSS);
+    }
+
+    private SwitchNode disconnectAndClearSwitch(String switchId) {
+        SwitchNode target = fabric.getSwitch(INTERIOR_MARKER + switchId);
+        target.getHost().setIsolated(true);
+        target.executeMessage(
+                Messages.FACTORY.buildFlowDelete().setTableId(TableId.ALL).build(), scheduler.getNowNs());
+        return target;
     }
 
     private void sendFirstFragment(FlowSpec flow) {

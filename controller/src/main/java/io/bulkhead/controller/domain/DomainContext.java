@@ -25,6 +25,7 @@ final class DomainContext {
     final RouteTable routes;
     final InteriorDrains drains;
     final LinkVerifier linkVerifier;
+    final ForwardingVerifier forwardingVerifier;
     final SwitchFindings switchFindings = new SwitchFindings();
 
     DomainContext(DomainInventory inventory, Environment environment, DataPlane dataPlane) {
@@ -42,7 +43,8 @@ final class DomainContext {
         admission = new SwitchAdmission(environment, interior, legs, switchResources);
         holds = new HoldTable(interior, legs, pipeline, admission);
         routes = new RouteTable(neighbours, reports);
-        linkVerifier = new LinkVerifier(interior, dataPlane, environment);
+        forwardingVerifier = new ForwardingVerifier(this);
+        linkVerifier = new LinkVerifier(interior, dataPlane, environment, forwardingVerifier);
         drains = new InteriorDrains(this);
     }
 }

@@ -52,6 +52,7 @@ final class FindingCollector {
         addFragmentingFlows(findings);
         BitSet disconnectedSwitches =
                 detectDisconnectedSwitches(network, areAllSilent, context.environment.getTimeNs());
+        context.forwardingVerifier.checkSwitches(disconnectedSwitches, context.environment.getTimeNs());
         if (context.interior.hasImpairedLinks()
                 || !disconnectedSwitches.isEmpty()
                 || !context.switchFindings.getFailedAudits().isEmpty()) {
@@ -87,14 +88,14 @@ final class FindingCollector {
         boolean crossesDisconnectedSwitch = disconnectedSwitches.get(leg.getStartSwitch());
         boolean lacksRules = context.switchFindings.isLosingRules(leg.getStartSwitch());
         boolean deliversNothing = false;
-        boolean isLossy = false;
+        boolean isLossy = context.forwardingVerifier.forwardsNothing(leg.getStartSwitch());
         int excessUs = 0;
         for (int index = 0; index < leg.getLinkCount(); index++) {
             LinkDirection direction = context.linkVerifier.getDirection(leg.getLink(index));
             lacksRules |= context.switchFindings.isLosingRules(direction.toSwitch);
             crossesDisconnectedSwitch |= disconnectedSwitches.get(direction.toSwitch);
             deliversNothing |= direction.deliversNothing();
-            isLossy |= direction.loss.isLossy();
+            isLossy |= direction.loss.isLossy() || context.forwardingVerifier.forwardsNothing(direction.toSwitch);
             excessUs += direction.delay.getExcessUs();
         }
         FlowHealth.Cause cause;

@@ -24,6 +24,9 @@ final class LinkDirection {
     /** Its token of the latest complete round was late or lost, which may be due to a control channel. */
     boolean needsRecheck;
 
+    /** Its latest token was late, and so were the other tokens of one of its switches. */
+    boolean hasSharedDelay;
+
     /** The consecutive tokens that the link, and not a control channel, has lost. */
     int lostTokenCount;
 

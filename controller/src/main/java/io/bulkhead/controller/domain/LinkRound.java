@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import com.google.common.primitives.Longs;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.PortCounters;
@@ -20,6 +21,10 @@ final class LinkRound {
     private static final class Measurement {
         final LinkDirection direction;
         final LinkToken token;
+
+        @Nullable
+        LinkToken loopback;
+
         long sentCount = NO_COUNT;
         long receivedCount = NO_COUNT;
         long replyNs;
@@ -27,6 +32,17 @@ final class LinkRound {
         Measurement(LinkDirection direction, LinkToken token) {
             this.direction = direction;
             this.token = token;
+        }
+
+        void recordDeparture(long nowNs) {
+            token.recordDeparture(nowNs);
+            if (loopback != null) {
+                loopback.recordDeparture(nowNs);
+            }
+        }
+
+        long getLoopbackExcessNs() {
+            return loopback != null && loopback.hasArrived() ? loopback.getExcessNs() : 0;
         }
     }
 
@@ -37,6 +53,7 @@ final class LinkRound {
     private final boolean coversAllLinks;
     private final Long2ObjectMap<Measurement> measurementsByNonce = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<SwitchMeasurements> measurementsBySwitch = new Int2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectMap<LinkToken> loopbacksByNonce = new Long2ObjectLinkedOpenHashMap<>();
     private final List<LinkToken> tokensInFlight = new ArrayList<>();
     private final BitSet interruptedLinks = new BitSet();
 
@@ -45,22 +62,34 @@ final class LinkRound {
         this.environment = environment;
         this.coversAllLinks = coversAllLinks;
         startNs = environment.getTimeNs();
+        BitSet loopbackLinks = new BitSet();
+        directions.stream()
+                .filter(direction -> direction.hasSharedDelay)
+                .forEach(direction -> loopbackLinks.set(direction.linkNumber));
         for (LinkDirection direction : directions) {
             boolean isPrecise = direction.needsRecheck || direction.delay.isSuspect();
-            LinkToken token = new LinkToken(direction, isPrecise, dataPlane, environment);
+            LinkToken token = new LinkToken(direction, false, isPrecise, dataPlane, environment);
             Measurement measurement = new Measurement(direction, token);
             measurementsByNonce.put(token.nonce, measurement);
             tokensInFlight.add(token);
+            if (loopbackLinks.get(direction.linkNumber)) {
+                measurement.loopback = new LinkToken(direction, true, false, dataPlane, environment);
+                loopbacksByNonce.put(measurement.loopback.nonce, measurement.loopback);
+                tokensInFlight.add(measurement.loopback);
+            }
             getMeasurementsAt(direction.fromSwitch).outgoing.add(measurement);
             getMeasurementsAt(direction.toSwitch).incoming.add(measurement);
         }
         measurementsBySwitch.forEach((switchNumber, measurements) -> {
             for (Measurement sent : measurements.outgoing) {
                 dataPlane.sendLinkToken(switchNumber, sent.direction.fromPort, sent.token.nonce);
+                if (sent.loopback != null) {
+                    dataPlane.sendLoopbackToken(switchNumber, sent.direction.fromPort, sent.loopback.nonce);
+                }
             }
             dataPlane.pingSwitch(
                     switchNumber,
-                    () -> measurements.outgoing.forEach(sent -> sent.token.recordDeparture(environment.getTimeNs())));
+                    () -> measurements.outgoing.forEach(sent -> sent.recordDeparture(environment.getTimeNs())));
             dataPlane.readPortCounters(switchNumber, counters -> recordCounters(measurements, counters));
         });
     }
@@ -91,6 +120,10 @@ final class LinkRound {
     /** Returns the direction in which the token was sent, or null if it is not a valid one of this round. */
     @Nullable
     LinkDirection recordArrival(long nonce) {
+        LinkToken loopback = loopbacksByNonce.get(nonce);
+        if (loopback != null) {
+            loopback.recordArrival(environment.getTimeNs());
+        }
         Measurement measurement = measurementsByNonce.get(nonce);
         if (measurement == null || interruptedLinks.get(measurement.direction.linkNumber)) {
             return null;
@@ -139,7 +172,9 @@ final class LinkRound {
         if (token.hasArrived()) {
             long sharedNs =
                     Math.max(findLeastExcessNs(sameSender, measurement), findLeastExcessNs(sameReceiver, measurement));
-            direction.delay.addSample(token.getExcessNs() - sharedNs, nowNs);
+            direction.hasSharedDelay = Math.min(token.getExcessNs(), sharedNs) >= LinkDelayDetector.MIN_EXCESS_NS;
+            direction.delay.addSample(
+                    Math.max(token.getExcessNs() - sharedNs, findConfirmedExcessNs(measurement)), nowNs);
         } else if (token.isLost()) {
             boolean doesSenderPassTokens =
                     streamArrivedTokens(sameSender, measurement).findAny().isPresent();
@@ -154,6 +189,33 @@ final class LinkRound {
                 direction.addMissingToken(measurement.sentCount - measurement.receivedCount);
             }
         }
+    }
+
+    /**
+     * Returns how much of the token's excess the link's loopback tokens confirm. Each bypasses the control processor of one
+     * end, so both must be late, and one of them later than the other tokens of its sender explain.
+     */
+    private long findConfirmedExcessNs(Measurement forward) {
+        for (Measurement reverse : getMeasurementsAt(forward.direction.toSwitch).outgoing) {
+            if (forward.loopback != null
+                    && reverse.direction.linkNumber == forward.direction.linkNumber
+                    && reverse.token.hasArrived()) {
+                long roundTripExcessNs = Longs.min(
+                        forward.getLoopbackExcessNs(),
+                        reverse.getLoopbackExcessNs(),
+                        Math.max(findUnexplainedExcessNs(forward, reverse), findUnexplainedExcessNs(reverse, forward)));
+                return Math.min(forward.token.getExcessNs(), roundTripExcessNs - reverse.token.getExcessNs());
+            }
+        }
+        return 0;
+    }
+
+    /** Returns the excess of the loopback token of {@code sent}, less what its sender shows on its other links. */
+    private long findUnexplainedExcessNs(Measurement sent, Measurement reverse) {
+        SwitchMeasurements sender = getMeasurementsAt(sent.direction.fromSwitch);
+        return sent.getLoopbackExcessNs()
+                - findLeastExcessNs(sender.outgoing, sent)
+                - findLeastExcessNs(sender.incoming, reverse);
     }
 
     private static long findLeastExcessNs(List<Measurement> measurements, Measurement excluded) {

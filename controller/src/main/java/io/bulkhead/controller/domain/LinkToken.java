@@ -22,6 +22,7 @@ final class LinkToken {
 
     final long nonce;
     private final LinkDirection direction;
+    private final boolean isLoopback;
     private final DataPlane dataPlane;
     private final Environment environment;
     private int remainingConsecutivePings;
@@ -35,9 +36,15 @@ final class LinkToken {
     private boolean isReportLate;
     private long excessNs;
 
-    /** {@code isPrecise} spends more pings, for a finer bound. */
-    LinkToken(LinkDirection direction, boolean isPrecise, DataPlane dataPlane, Environment environment) {
+    /** {@code isPrecise} spends more pings, for a finer bound. A token that {@code isLoopback} measures the round trip. */
+    LinkToken(
+            LinkDirection direction,
+            boolean isLoopback,
+            boolean isPrecise,
+            DataPlane dataPlane,
+            Environment environment) {
         this.direction = direction;
+        this.isLoopback = isLoopback;
         this.dataPlane = dataPlane;
         this.environment = environment;
         nonce = environment.getRandom().nextLong();
@@ -46,7 +53,7 @@ final class LinkToken {
 
     void recordDeparture(long nowNs) {
         hasDeparted = true;
-        dueNs = nowNs + direction.latencyNs;
+        dueNs = nowNs + (isLoopback ? 2 : 1) * direction.latencyNs;
         pingReceiverIfDue(nowNs);
     }
 
@@ -69,7 +76,7 @@ final class LinkToken {
             return;
         }
         isPingOutstanding = true;
-        dataPlane.pingSwitch(direction.toSwitch, () -> {
+        dataPlane.pingSwitch(isLoopback ? direction.fromSwitch : direction.toSwitch, () -> {
             isPingOutstanding = false;
             if (!hasArrived) {
                 excessNs = Math.max(0, overdueNs);

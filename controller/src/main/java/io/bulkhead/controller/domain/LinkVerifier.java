@@ -54,6 +54,7 @@ final class LinkVerifier {
     private final NetworkState network;
     private final DataPlane dataPlane;
     private final Environment environment;
+    private final ForwardingVerifier forwardingVerifier;
     private final List<Link> links = new ArrayList<>();
     private final Link[] linksByNumber;
     private final List<LinkDirection> directions = new ArrayList<>();
@@ -64,10 +65,12 @@ final class LinkVerifier {
     private long nextRetryNs;
     private long allowedPostponementNs = MAX_POSTPONEMENT_NS;
 
-    LinkVerifier(Interior interior, DataPlane dataPlane, Environment environment) {
+    LinkVerifier(
+            Interior interior, DataPlane dataPlane, Environment environment, ForwardingVerifier forwardingVerifier) {
         this.interior = interior;
         this.dataPlane = dataPlane;
         this.environment = environment;
+        this.forwardingVerifier = forwardingVerifier;
         network = interior.network;
         linksByNumber = new Link[interior.graph.getLinkCount()];
         LinkDelayDetector.NoiseFloor noiseFloor = new LinkDelayDetector.NoiseFloor();
@@ -155,6 +158,7 @@ final class LinkVerifier {
             sent = round.recordArrival(nonce);
         }
         if (sent == null) {
+            forwardingVerifier.receiveToken(nonce);
             return;
         }
         boolean isMiscabled = sent.toSwitch != switchNumber || sent.toPort != switchPort;
@@ -229,7 +233,7 @@ final class LinkVerifier {
         interior.setLinkImpaired(link.number, isImpaired);
     }
 
-    /** A suspect direction is compared with the others from its sender and to its receiver. */
+    /** A suspect direction is compared with the others from its sender and to its receiver. Loopback tokens need its reverse too. */
     private List<LinkDirection> selectDirections(boolean coversAllLinks) {
         BitSet senders = new BitSet();
         BitSet receivers = new BitSet();
@@ -237,6 +241,10 @@ final class LinkVerifier {
             if (linksByNumber[direction.linkNumber].isMeasurable && (coversAllLinks || direction.isSuspect())) {
                 senders.set(direction.fromSwitch);
                 receivers.set(direction.toSwitch);
+                if (direction.hasSharedDelay) {
+                    senders.set(direction.toSwitch);
+                    receivers.set(direction.fromSwitch);
+                }
             }
         }
         return directions.stream()

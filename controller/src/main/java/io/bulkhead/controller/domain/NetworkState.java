@@ -457,6 +457,10 @@ final class NetworkState {
         return get(switches, switchNumber).isDead();
     }
 
+    boolean isSwitchFenced(int switchNumber) {
+        return get(switches, switchNumber).isFenced;
+    }
+
     boolean isLinkDown(int linkNumber) {
         return downLinks[linkNumber];
     }

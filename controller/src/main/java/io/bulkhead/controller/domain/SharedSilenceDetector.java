@@ -36,7 +36,9 @@ final class SharedSilenceDetector {
     }
 
     private void pingSwitch(int switchNumber) {
-        unansweredCount = switchNumber == pingedSwitch ? unansweredCount + 1 : 1;
+        // Once all are silent, the end of one's connection says nothing about the others.
+        boolean continuesSilence = switchNumber == pingedSwitch || unansweredCount > MAX_UNANSWERED_COUNT;
+        unansweredCount = continuesSilence ? unansweredCount + 1 : 1;
         pingedSwitch = switchNumber;
         context.dataPlane.pingSwitch(switchNumber, () -> unansweredCount = 0);
     }

@@ -151,6 +151,11 @@ final class FakeDataPlane implements DataPlane {
     }
 
     @Override
+    public boolean sendLoopbackToken(int switchNumber, int switchPort, long nonce) {
+        return false;
+    }
+
+    @Override
     public void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead) {}
 
     @Override

@@ -20,6 +20,7 @@ import io.bulkhead.openflow.RuleId.FragmentSampleId;
 import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.RuleId.IngressId;
 import io.bulkhead.openflow.RuleId.InteriorPortId;
+import io.bulkhead.openflow.RuleId.LoopbackId;
 import io.bulkhead.openflow.RuleId.ProbeLimitId;
 import io.bulkhead.openflow.RuleId.RouteRuleId;
 import io.bulkhead.openflow.RuleId.SegmentId;
@@ -51,6 +52,7 @@ public final class DesiredTables {
     private static final long INTERIOR_PORT_KEYS = 3L << 61;
     private static final long FRAGMENT_SAMPLE_KEY = INTERIOR_PORT_KEYS | 1L << 60;
     private static final long STRAY_TOKEN_SAMPLE_KEY = FRAGMENT_SAMPLE_KEY + 1;
+    private static final long LOOPBACK_KEY = FRAGMENT_SAMPLE_KEY + 2;
     private static final long INGRESS_KEYS = 1L << 63;
     private static final long STANDBY_BIT = 1;
 
@@ -90,6 +92,9 @@ public final class DesiredTables {
         fixedEntries.forEach(entry -> capacity.addDesiredEntries(entry, 1));
         capacity.addDesiredMeters(fixedMeters.size());
         layout.getInteriorPorts().forEach(port -> setPortBlocked(port, false));
+        if (!layout.getInteriorPorts().isEmpty()) {
+            rules.stage(LOOPBACK_KEY, new Rule(new LoopbackId(), Pipeline.compileLoopback(), null));
+        }
         if (!layout.getEndpoints().isEmpty()) {
             rules.stage(
                     FRAGMENT_SAMPLE_KEY,

@@ -49,6 +49,9 @@ public final class Frames {
     /** Below the labels of routes, segments and endpoints. MPLS reserves it for maintenance packets. */
     static final int LINK_TOKEN_LABEL = 13;
 
+    /** Reserved likewise. */
+    static final int LOOPBACK_TOKEN_LABEL = 14;
+
     /** A locally administered MAC address, with 20 bits each for a boundary port and a route label. */
     private static final long HOP_ADDRESS_PREFIX = 0x0a;
 
@@ -119,6 +122,10 @@ public final class Frames {
     /** A token is a probe with a label that no boundary port admits, so it neither leaves nor enters a domain. */
     public static byte[] encodeLinkToken(long nonce) {
         return encodeProbe(LINK_TOKEN_LABEL, nonce);
+    }
+
+    public static byte[] encodeLoopbackToken(long nonce) {
+        return encodeProbe(LOOPBACK_TOKEN_LABEL, nonce);
     }
 
     /** {@code probe} must have a nonce. */

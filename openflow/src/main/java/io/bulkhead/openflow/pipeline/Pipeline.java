@@ -162,6 +162,17 @@ final class Pipeline {
                 .outputTo(EntryWriter.CONTROLLER_PORT);
     }
 
+    /** Sends a loopback token back as a link token, so the switch's control processor takes no part. */
+    static byte[] compileLoopback() {
+        return new EntryWriter(LABEL_TABLE, FILTER_PRIORITY, 0)
+                .match(Field.ETH_TYPE, MPLS)
+                .match(Field.MPLS_LABEL, Frames.LOOPBACK_TOKEN_LABEL)
+                .match(Field.MPLS_BOS, 1)
+                .setField(Field.MPLS_LABEL, Frames.LINK_TOKEN_LABEL)
+                .setQueue(Queues.findQueueId(GATEWAY_MAC))
+                .outputTo(EntryWriter.IN_PORT);
+    }
+
     /** Drops a reserved label, as a miss would, so it only occupies an entry of {@code table}. */
     static byte[] compileTestEntry(int table, int reservedLabel) {
         return new EntryWriter(table, 1, 0)

@@ -263,6 +263,12 @@ final class DomainDataPlane implements DataPlane {
     }
 
     @Override
+    public boolean sendLoopbackToken(int switchNumber, int switchPort, long nonce) {
+        ManagedSwitch managedSwitch = switches.get(switchNumber);
+        return managedSwitch != null && managedSwitch.sendFrame(switchPort, Frames.encodeLoopbackToken(nonce));
+    }
+
+    @Override
     public void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead) {
         ManagedSwitch managedSwitch = switches.get(switchNumber);
         if (managedSwitch != null) {
