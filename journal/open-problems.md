@@ -32,9 +32,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 - A flow can show `deleted` because [a lying region says so](bug-early-deleted.md).
 - A flow stays `ok` although a switch with correct tables [drops its packets](bug-late-interior-findings.md), or although it is [above its latency bound](bug-latency-above-bound.md),
-  if all links of a switch are slow or the delay varies widely, as it seems to [on overloaded cores](bug-slow-route-degrades-every-flow.md).
-- An idle flow [stays `degraded`](bug-idle-route-stays-degraded.md) for over 900 s after a short total loss in its source's region.
-- A flow into an unreachable domain [shows `ok` briefly](bug-restart-shows-ok.md) after a restart of its parent.
+  if all links of two adjacent switches are slow, or a widely varying delay exceeds the bound by less than 10 ms.
 - A [repaired path can be shut](bug-repaired-path-shut.md) for up to 0.9 s after its repair.
 - Avoiding a switch with a full label table also excludes legs that could share its segments, so a false refusal is possible. So it is beside an overloaded region, and for the
   capacity of failed routes while the top group is down.
@@ -51,7 +49,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A host gets 225/256 of `bandwidth_kbps`, and a flow that queues for longer than the delay of its class loses packets at a meter. See [why](bug-meter-limits.md).
 - [Fragmented datagrams](bug-fragments-lost-while-ok.md) are dropped, and [unpadded frames](bug-unpadded-frames.md) can overload a link.
 - Meters round up, and no ledger reserves the excess: 1 kbit/s for each flow, and 2 kbit/s for each route.
-- Flows do not leave a [disconnected switch](bug-disconnected-switch-shows-ok.md) that has lost its tables, or a cut link in an [unreachable destination](bug-unreachable-destination-shows-ok.md).
+- Flows do not leave a [disconnected switch](bug-disconnected-switch-shows-ok.md) that has lost only some entries, or a cut link in an [unreachable destination](bug-unreachable-destination-shows-ok.md).
 - A [backlog](bug-backlog-taken-for-loss.md) of over 750 ms fails a new route's probe. One beyond its class's delay, or in a domain without controllers, shows as loss,
   and one at a saturated link can make an honest domain `suspect`.
 
