@@ -24,6 +24,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
 import org.projectfloodlight.openflow.protocol.OFFlowDeleteStrict;
@@ -281,15 +283,34 @@ class SynchronizationTest {
         replica.connections.get(1).pause();
         putPathVia(dataPlane, 1);
         flush(dataPlane, "path");
-        replica.advanceTime(2500);
+        replica.advanceTime(1000);
         assertThat(replica.unavailableReasons).isEmpty();
-        replica.advanceTime(1500);
+        replica.advanceTime(500);
         assertThat(replica.unavailableReasons).containsOnlyKeys(1);
         assertThat(confirmations).containsExactly("path");
 
         replica.connections.get(1).resume();
         assertThat(replica.unavailableReasons).isEmpty();
         assertThat(domain.sendFlowPacket()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, false", "1, true"})
+    void switchWithABacklogOrASharedDelayHasTheLongTimeout(int changeCount, boolean isDelayShared) {
+        DataPlane dataPlane = replica.startTerm(1);
+        replica.connections.get(1).pause();
+        if (isDelayShared) {
+            replica.connections.get(2).pause();
+        }
+        for (int index = 0; index < changeCount; index++) {
+            dataPlane.putSegment(1, 100 + index, NO_LABEL, 1);
+        }
+        flush(dataPlane, "segments");
+        replica.advanceTime(2500);
+        assertThat(replica.unavailableReasons).isEmpty();
+        replica.advanceTime(1500);
+        assertThat(replica.unavailableReasons).containsKey(1);
+        assertThat(confirmations).containsExactly("segments");
     }
 
     @Test

@@ -101,7 +101,6 @@ class RerouteBoundTest {
 
     /** Switch 0 reaches switch 1 through 2, 3 or 4, with increasing latency. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowIsReroutedAroundSwitchThatHangsWithItsConnectionOpen() {
         NetworkBuilder builder = new NetworkBuilder();
         List<Switch> switches = builder.addDomain("a", 5);

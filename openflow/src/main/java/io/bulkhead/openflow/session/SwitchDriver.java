@@ -119,6 +119,13 @@ public final class SwitchDriver {
         sessionsBySwitch.values().forEach(SwitchSession::sendEchoIfIdle);
     }
 
+    /** Returns whether there are other switches that are not silent, and each has replied since the previous tick. */
+    boolean haveOthersReplied(SwitchSession session) {
+        return lastReplyTick >= tick - 1
+                && sessionsBySwitch.values().stream()
+                        .allMatch(other -> other == session || other.isSilent() || other.hasRepliedSince(tick - 1));
+    }
+
     Executor getExecutor() {
         return executor;
     }

@@ -36,6 +36,9 @@ public final class SwitchSession implements ControlLink {
     /** A switch is silent once it is this far behind another one. A delay that all share may be on this side. */
     private static final int SILENCE_TIMEOUT_TICKS = SwitchDriver.toTicks(3000);
 
+    /** A switch that delays a few changes is silent sooner if every other one answers. This is 1 to 1.5 s after its request. */
+    private static final int SOLE_SILENCE_TIMEOUT_TICKS = SwitchDriver.toTicks(1500);
+
     private static final int CLOSE_TIMEOUT_TICKS = SwitchDriver.toTicks(20_000);
 
     /** A slow hardware switch applies about 500 changes a second, and may answer an echo only after them. */
@@ -65,6 +68,7 @@ public final class SwitchSession implements ControlLink {
     /** The tick of the last reply, or of the request that ended an idle period. */
     private long progressTick;
 
+    private long replyTick;
     private boolean hasRequestedTableFeatures;
     private boolean isSilent;
     private boolean isClosed;
@@ -227,13 +231,24 @@ public final class SwitchSession implements ControlLink {
         } else if (tick - progressTick > CLOSE_TIMEOUT_TICKS) {
             close("no reply for " + CLOSE_TIMEOUT_TICKS * SwitchDriver.TICK_INTERVAL_MS + " ms");
         } else if (!isSilent && handler != null && driver.isLeading()) {
-            if (driver.getLastReplyTick() - progressTick >= SILENCE_TIMEOUT_TICKS) {
+            if (driver.getLastReplyTick() - progressTick >= SILENCE_TIMEOUT_TICKS
+                    || (delaysFewChanges(tick) && driver.haveOthersReplied(this))) {
                 isSilent = true;
                 handler.onSilent();
-            } else if (tick - progressTick == SILENCE_TIMEOUT_TICKS) {
+            } else if (tick - progressTick == SILENCE_TIMEOUT_TICKS || delaysFewChanges(tick + 1)) {
                 driver.requestEchoes();
             }
         }
+    }
+
+    private boolean delaysFewChanges(long tick) {
+        return unconfirmedChangeCount > 0
+                && getBacklogMs() <= SwitchDriver.TICK_INTERVAL_MS
+                && tick - progressTick >= SOLE_SILENCE_TIMEOUT_TICKS;
+    }
+
+    boolean hasRepliedSince(long tick) {
+        return replyTick >= tick;
     }
 
     void sendEchoIfIdle() {
@@ -282,6 +297,7 @@ public final class SwitchSession implements ControlLink {
 
     private void recordReply(byte[] reply) {
         progressTick = driver.recordReply();
+        replyTick = progressTick;
         if (Wire.getXid(reply) == awaitedXid && Wire.isLastPart(reply)) {
             awaitedXid = NO_XID;
             unconfirmedChangeCount = 0;
