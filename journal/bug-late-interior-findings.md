@@ -13,7 +13,11 @@
 
 **Cost.** One entry for each boundary port, and one entry and one meter on each switch with an endpoint. A port that is blocked in one direction counts as down in both.
 
-**Still open.** A switch that drops a local flow's packets although its tables are correct: no counter follows that flow's meter. OpenFlow cannot show whether BFD is on.
+**Still open.** A switch that drops a local flow's packets although its tables are correct: no counter follows that flow's meter.
+One simple attempt counted as received on a link no more than its switch had sent on all ports. It found this loss, but 12 other tests failed, with healthy flows moved or degraded. A sound rule must subtract the probes that end at the switch,
+which a neighbour can send faster than a switch reports them, and the traffic of the switch's own hosts would still hide the loss. A counter for each flow at its last switch was not tried.
+
+Nothing checks that BFD is on, and OpenFlow 1.3 has no message that shows it: a working port has `OFPPS_LIVE` either way.
 
 **Tests.** `LinkDetectorTest.provesRandomLossOfFewPackets`, `BlockedPortTest`, and in `InteriorVerificationTest`: `flappingLinkDoesNotDelayTheDetectionOfAnother`,
 `totalLossOnTheOnlyLinkOfASwitchIsFound`, `interiorCableInABoundaryOrAccessPortIsMiscabled`, `accessPortThatCannotBeReportedIsUnknown`.
