@@ -63,7 +63,7 @@ public final class PinnedPaths {
     public static RelatedPaths getRelatedPaths(Flow flow, PathRecord lostPath) {
         RelatedPaths related = FlowRules.getRelatedPaths(flow);
         Set<Long> pairIds = new HashSet<>();
-        if (flow.group != null) {
+        if (flow.group != null && !lacksPartner(flow)) {
             flow.group.members.forEach(member -> pairIds.addAll(member.groupPairIds));
         }
         return new RelatedPaths(
@@ -78,7 +78,19 @@ public final class PinnedPaths {
         return flow.reverse == null ? flow.livePaths : FlowRules.findCommonPaths(flow, flow.reverse);
     }
 
+    /** Returns whether a diverse flow lost one path before its placement was recorded, and still has the other. */
+    public static boolean lacksPartner(Flow flow) {
+        return flow.isDiverse()
+                && flow.pinnedPaths.size() == 1
+                && listWholePaths(flow).size() == 1
+                && !flow.hasInvalidPath();
+    }
+
+    /** If the flow {@link #lacksPartner}, its only path stands for the unknown one. */
     public static List<PathRecord> listLostPaths(Flow flow) {
+        if (lacksPartner(flow)) {
+            return flow.pinnedPaths;
+        }
         List<Path> wholePaths = listWholePaths(flow);
         return flow.pinnedPaths.stream()
                 .filter(pinned -> wholePaths.stream().noneMatch(path -> path.hasSameLegs(pinned)))
