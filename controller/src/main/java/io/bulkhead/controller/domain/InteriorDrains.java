@@ -188,7 +188,10 @@ final class InteriorDrains {
         for (int srlg : sharedSrlgs) {
             InteriorSelection selection = new InteriorSelection(context.interior);
             selection.addSharedSrlg(srlg);
-            builder.addSrlgs(SrlgLegs.newBuilder().setSrlg(srlg).addAllLegIds(selection.findLegIds(context)));
+            // A switch that is ahead of the log may start legs on any link.
+            if (selection.links.isEmpty() || context.generations.listAheadSwitches().length == 0) {
+                builder.addSrlgs(SrlgLegs.newBuilder().setSrlg(srlg).addAllLegIds(selection.findLegIds(context)));
+            }
         }
         DrainedLegs legs = builder.build();
         if (isHello || reportedLegs == null || !legs.equals(reportedLegs)) {

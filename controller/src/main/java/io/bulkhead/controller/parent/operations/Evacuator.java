@@ -8,6 +8,7 @@ import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.Move;
 import io.bulkhead.controller.parent.update.Mover;
+import io.bulkhead.controller.parent.update.StateRecovery;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
@@ -44,6 +45,7 @@ final class Evacuator {
     private final Children children;
     private final DrainTable drains;
     private final Mover mover;
+    private final StateRecovery recovery;
     private final ArrayDeque<Flow> candidates = new ArrayDeque<>();
     private final Map<Flow, Failure> failures = new HashMap<>();
     private long nextScanNs;
@@ -57,12 +59,14 @@ final class Evacuator {
             Children children,
             DrainTable drains,
             Mover mover,
+            StateRecovery recovery,
             long nowNs) {
         this.topology = topology;
         this.routes = routes;
         this.children = children;
         this.drains = drains;
         this.mover = mover;
+        this.recovery = recovery;
         nextScanNs = nowNs;
     }
 
@@ -147,6 +151,7 @@ final class Evacuator {
         if (drains.hasSharedSrlg(srlg)) {
             progress.addAllUnconfirmedDomains(drains.addSrlgLegs(srlg, selection));
         }
+        progress.addAllUnconfirmedDomains(recovery.listUntracedChildren(selection.links, selection::hasPartOf));
         if (topology.getOutsideDomain() != BoundaryTopology.NO_DOMAIN) {
             long movingCount = findDelegatedFlows(selection)
                     .filter(flow -> findBlockingRefusal(flow, selection) == null)

@@ -95,7 +95,7 @@ public final class Operations {
         this.requests = requests;
         drains = new DrainTable(topology, store, context.batch(), children, network);
         mover = engine.mover;
-        evacuator = new Evacuator(topology, routes, children, drains, mover, environment.getTimeNs());
+        evacuator = new Evacuator(topology, routes, children, drains, mover, engine.recovery, environment.getTimeNs());
         reoptimizer = new Reoptimizer(context.batch(), flows, children, drains, mover, environment::getTimeNs);
         dryRuns = new DryRuns(context, this::getAvoidedDomains);
         prober = new FlowProber(environment, children);

@@ -66,7 +66,11 @@ final class RegionDrains {
             if (own.hasDrain()) {
                 progress.clearDrain();
             }
-            onResult.accept(progress.mergeFrom(own)
+            List<String> unconfirmedIds = progress.mergeFrom(own).getUnconfirmedDomainsList().stream()
+                    .distinct()
+                    .toList();
+            onResult.accept(progress.clearUnconfirmedDomains()
+                    .addAllUnconfirmedDomains(unconfirmedIds)
                     .setMovingFlowCount(Ints.saturatedCast(movingCount + own.getMovingFlowCount()))
                     .build());
         });

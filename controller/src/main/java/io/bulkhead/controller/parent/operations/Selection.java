@@ -197,6 +197,11 @@ public final class Selection {
         return flow.getPaths().stream().filter(path -> !isCrossedBy(path)).toList();
     }
 
+    /** Returns whether {@code domain}, or one of its legs, is selected. */
+    boolean hasPartOf(int domain) {
+        return domains.get(domain) || legsByDomain.containsKey(domain);
+    }
+
     private boolean hasLeg(int domain, long legId) {
         LongSet legIds = legsByDomain.get(domain);
         return legIds != null && legId != 0 && legIds.contains(legId);
@@ -221,7 +226,7 @@ public final class Selection {
             }
         }
         for (Child child : children.getAll()) {
-            if (domains.get(child.number) || legsByDomain.containsKey(child.number)) {
+            if (hasPartOf(child.number)) {
                 child.ingressFlows.stream().filter(this::usesIngress).forEach(flow -> found.add(flow.owner));
             }
         }

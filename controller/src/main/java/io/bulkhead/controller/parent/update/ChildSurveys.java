@@ -203,7 +203,7 @@ public final class ChildSurveys {
         return !hasSurvey(endpoint.getDomain()) || unreadEndpoints.get(endpoint.getNumber());
     }
 
-    private boolean isExitUnread(int link) {
+    boolean isExitUnread(int link) {
         int domain = topology.getFromDomain(link);
         return domain != topology.getOutsideDomain() && (!hasSurvey(domain) || unreadExits.get(link));
     }

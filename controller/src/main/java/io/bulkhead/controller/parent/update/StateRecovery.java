@@ -14,6 +14,7 @@ import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.protocol.SurveyedPath;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,6 +23,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -325,6 +328,35 @@ public final class StateRecovery {
                 && getSource(child).pendingFlows.isEmpty()
                 && child.ingressFlows.stream()
                         .noneMatch(direction -> isUnsurveyed(direction) || PathAdopter.needsAssignment(direction));
+    }
+
+    /**
+     * Returns the IDs of the children that may forward paths which this group has not traced: across one of {@code links}, or
+     * anywhere inside them if {@code isSelected} accepts their number.
+     */
+    public List<String> listUntracedChildren(BitSet links, IntPredicate isSelected) {
+        ChildSurveys current = surveys;
+        if (current == null) {
+            return List.of();
+        }
+        BitSet untraced = new BitSet();
+        for (RetainedHops.Key hop : context.retainedHops.getKeys()) {
+            if (isSelected.test(hop.domain())
+                    || (hop.entryPort() >= 0
+                            && links.get(hop.entryPort())
+                            && context.parent.topology().findExit(hop.domain(), hop.entryPort()) >= 0)) {
+                untraced.set(hop.domain());
+            }
+        }
+        links.stream()
+                .flatMap(link -> IntStream.of(2 * link, 2 * link + 1))
+                .filter(current::isExitUnread)
+                .forEach(exit -> untraced.set(context.parent.topology().getFromDomain(exit)));
+        return context.children.getAll().stream()
+                .filter(child -> untraced.get(child.number)
+                        || (isSelected.test(child.number) && (current.countUnread(child) > 0 || !isResolved(child))))
+                .map(child -> child.id)
+                .toList();
     }
 
     /** Returns whether the ingress of {@code direction} may have paths that this group does not know. */

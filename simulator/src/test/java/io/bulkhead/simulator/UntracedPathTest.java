@@ -1,0 +1,201 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
+import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
+import static io.bulkhead.simulator.TestNetworks.createFlow;
+import static io.bulkhead.simulator.TestNetworks.installFlow;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.bulkhead.model.Diversity;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.protocol.DrainProgress;
+import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.OperationQuery;
+import io.bulkhead.protocol.Scope;
+import io.bulkhead.simulator.OperationsClient.Target;
+import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.cluster.ParentMode;
+import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Drains, diversity groups and pinned flows beside paths that their group does not know, or knows only in part. */
+class UntracedPathTest {
+    private final Scheduler scheduler = new Scheduler(1, null);
+    private final NetworkBuilder builder = new NetworkBuilder();
+    private final List<Switch> source = builder.addDomain("a", 3);
+    private final Switch destination = builder.addDomain("e", 1).get(0);
+    private final Switch transit = builder.addDomain("b", 1).get(0);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "e"})
+    void linkOfAnUntracedPathIsNotDrainedAfterARestore(String absentId) {
+        String direct = addLink(source.get(0), destination, 100);
+        String used = addLink(source.get(0), transit, 100);
+        Switch spare = builder.addDomain("c", 1).get(0);
+        String unused = addLink(transit, spare, 100);
+        addLink(transit, destination, 100);
+        Simulation simulation = startSimulation(Map.of());
+        installFlow(simulation, createSpec(1).build());
+        getParent(simulation).saveBackup();
+        setLinkCut(simulation, direct, true);
+
+        simulation.cluster().getGroup(absentId).injectFault(Group.Fault.KILL, 20 * SECOND_NS, true);
+        getParent(simulation).restoreBackup(SECOND_NS);
+        scheduler.runFor(8 * SECOND_NS);
+
+        assertThat(startDrain(simulation, Element.Kind.LINK, unused).getUnconfirmedDomainsList())
+                .isEmpty();
+        assertThat(startDrain(simulation, Element.Kind.LINK, used).getUnconfirmedDomainsList())
+                .isNotEmpty();
+        assertDrainEndsBlocked(simulation, Element.Kind.LINK, used);
+    }
+
+    @Test
+    void linkOfAnUntracedPathIsNotDrainedInARegionWithoutDisks() {
+        String used = addLink(source.get(0), destination, 100);
+        addLink(transit, destination, 100);
+        Simulation simulation = startSimulation(Map.of("a", "west", "e", "west", "b", "east"));
+        installFlow(simulation, createSpec(1).build());
+
+        simulation.cluster().getGroup("a").injectFault(Group.Fault.KILL, 20 * SECOND_NS, true);
+        simulation.cluster().getGroup("west").loseDisks(false, SECOND_NS);
+        scheduler.runFor(8 * SECOND_NS);
+
+        assertThat(startDrain(simulation, Element.Kind.LINK, used).getUnconfirmedDomainsList())
+                .contains("west");
+        assertDrainEndsBlocked(simulation, Element.Kind.LINK, used);
+    }
+
+    @Test
+    void sharedSrlgIsNotDrainedBesideAnUnreadSwitch() {
+        addLink(source.get(0), source.get(1), 100);
+        addLink(source.get(1), source.get(2), 100, "duct");
+        addLink(source.get(2), destination, 100);
+        addLink(transit, destination, 100, "duct");
+        Simulation simulation = startSimulation(Map.of());
+        installFlow(simulation, createSpec(1).build());
+
+        simulation.fabric().getSwitch(source.get(0).id()).getHost().setIsolated(true);
+        simulation.cluster().getGroup("a").loseDisks(false, SECOND_NS);
+        scheduler.runFor(8 * SECOND_NS);
+
+        assertThat(startDrain(simulation, Element.Kind.SRLG, "duct").getUnconfirmedDomainsList())
+                .containsExactly("a");
+        simulation.fabric().getSwitch(source.get(0).id()).getHost().setIsolated(false);
+        assertDrainEndsBlocked(simulation, Element.Kind.SRLG, "duct");
+    }
+
+    @Test
+    void pinnedFlowRegainsAStandbyThatARestoreHasForgotten() {
+        List<String> links = addParallelLinks(4);
+        Simulation simulation = startSimulation(Map.of());
+        links.subList(0, 2).forEach(link -> setLinkCut(simulation, link, true));
+        FlowSpec flow =
+                createSpec(1).setPinned(true).addDiversity(Diversity.LINK).build();
+        installFlow(simulation, flow);
+        links.subList(0, 2).forEach(link -> setLinkCut(simulation, link, false));
+        getParent(simulation).saveBackup();
+        new OperationsClient(simulation).reoptimizeFlows(flow.getId());
+        setLinkCut(simulation, links.get(1), true);
+
+        getParent(simulation).restoreBackup(SECOND_NS);
+        scheduler.runFor(8 * SECOND_NS);
+        setLinkCut(simulation, links.get(1), false);
+
+        assertThat(simulation.getOperator().findState(flow.getId())).isEqualTo(FlowState.INSTALLED);
+        assertThat(listActiveLinks(simulation.fabric(), flow)).containsExactly(links.get(0));
+    }
+
+    /** The flows are at different steps of their updates when the link is cut. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+    void pinnedFlowsRegainAPathThatFailedDuringTheirInstallation(int linkIndex, boolean isBidirectional) {
+        String link = addParallelLinks(2).get(linkIndex);
+        Simulation simulation = startSimulation(Map.of());
+        List<FlowSpec> flows = IntStream.rangeClosed(1, 60)
+                .mapToObj(port -> createSpec(port)
+                        .setPinned(true)
+                        .setBidirectional(isBidirectional)
+                        .addDiversity(Diversity.LINK)
+                        .build())
+                .toList();
+        for (List<FlowSpec> batch : Lists.partition(flows, 20)) {
+            for (FlowSpec flow : batch) {
+                simulation.getOperator().putFlow(flow);
+                scheduler.runFor(3 * MILLISECOND_NS);
+            }
+            setLinkCut(simulation, link, true);
+            setLinkCut(simulation, link, false);
+        }
+
+        assertThat(flows)
+                .map(flow -> simulation.getOperator().findState(flow.getId()))
+                .containsOnly(FlowState.INSTALLED);
+    }
+
+    private Simulation startSimulation(Map<String, String> regionIds) {
+        return Simulation.start(scheduler, builder.build(), regionIds, DomainWrapper.NONE, ParentMode.MODEL);
+    }
+
+    private DrainProgress startDrain(Simulation simulation, Element.Kind kind, String id) {
+        OperationsClient client = new OperationsClient(simulation);
+        Target target = new Target(kind, id, null);
+        client.setDrain(target, true);
+        scheduler.runFor(2 * SECOND_NS);
+        return client.sendQuery(OperationQuery.newBuilder()
+                        .setGetDrainProgress(Scope.newBuilder().setElement(target.toElement())))
+                .getDrainProgress();
+    }
+
+    private static void assertDrainEndsBlocked(Simulation simulation, Element.Kind kind, String id) {
+        assertThat(new OperationsClient(simulation)
+                        .waitUntilDrained(new Target(kind, id, null))
+                        .getBlockedFlowsList())
+                .hasSize(1);
+    }
+
+    private void setLinkCut(Simulation simulation, String linkId, boolean isCut) {
+        simulation.fabric().setLinkCut(linkId, isCut, 0);
+        scheduler.runFor(6 * SECOND_NS);
+    }
+
+    private List<String> addParallelLinks(int linkCount) {
+        return IntStream.rangeClosed(1, linkCount)
+                .mapToObj(index -> addLink(source.get(0), destination, 1_000 * index))
+                .toList();
+    }
+
+    private String addLink(Switch from, Switch to, int latencyUs, String... srlgs) {
+        return builder.addLink(from, to, latencyUs, WIDE_KBPS, List.of(srlgs));
+    }
+
+    private static Group getParent(Simulation simulation) {
+        return simulation.cluster().getGroup(Network.PARENT_GROUP);
+    }
+
+    private static List<String> listActiveLinks(Fabric fabric, FlowSpec flow) {
+        return Objects.requireNonNull(fabric.walkTables(FlowKey.of(flow), false)).wires().stream()
+                .map(wire -> wire.link().id())
+                .toList();
+    }
+
+    private static FlowSpec.Builder createSpec(int port) {
+        return createFlow(port, 100).toBuilder().setDestination(getEndpointId("e", 0));
+    }
+}
