@@ -66,7 +66,6 @@ class RepairOrderTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void wideFlowThatIsAddedToAFullPlanTakesTheCapacityOfManyLowerPriorities() {
         PlanFixture fixture = createLargeFullPlan();
         FlowSpec critical = fixture.addFlow(
@@ -77,6 +76,23 @@ class RepairOrderTest {
         fixture.waitUntilResolved();
 
         assertThat(fixture.getRecord(critical).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void wideFlowsThatAreAddedTogetherTakeTheCapacityOfLowerPriorities() {
+        PlanFixture fixture = createLargeFullPlan();
+        List<FlowSpec> criticalFlows = IntStream.range(0, 2)
+                .mapToObj(count -> fixture.addFlow(fixture.createFlow("a")
+                        .setPriority(7)
+                        .setBandwidthKbps(LARGE_PLAN_FLOW_COUNT / 4 * NARROW_KBPS)))
+                .toList();
+        fixture.waitUntilPlanned();
+
+        fixture.cutLinks("b-e");
+        fixture.waitUntilResolved();
+
+        assertThat(criticalFlows).allMatch(flow -> fixture.getRecord(flow).getState() == FlowState.INSTALLED);
     }
 
     private static PlanFixture createLargeFullPlan() {

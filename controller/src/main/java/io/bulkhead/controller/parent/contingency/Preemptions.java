@@ -19,7 +19,7 @@ import java.util.Queue;
 final class Preemptions {
     /**
      * A domain does not name its full links, so every entry through it is a candidate. An evicted entry is missing if the risk
-     * fails, so only this many are out at a time.
+     * fails, so only this many are out at a time, unless they have less bandwidth than the entry that evicts them.
      */
     private static final int MAX_EVICTION_COUNT = 64;
 
@@ -45,19 +45,26 @@ final class Preemptions {
                 || evictedKeys.size() >= MAX_EVICTION_COUNT) {
             return false;
         }
-        List<Entry> evicted = plan.entries.committableSlots.stream()
+        List<Entry> candidates = plan.entries.committableSlots.stream()
                 .mapToObj(plan.entries::getEntry)
                 .filter(other -> Entry.BY_PRIORITY.compare(entry, other) < 0 && crossesShortage(other, shortage))
                 .sorted(Entry.BY_URGENCY.reversed())
-                .limit(MAX_EVICTION_COUNT - evictedKeys.size())
                 .toList();
-        for (Entry other : evicted) {
+        int remainingCount = MAX_EVICTION_COUNT - evictedKeys.size();
+        long freedKbps = 0;
+        for (Entry other : candidates) {
+            if (remainingCount <= 0 && freedKbps >= entry.bandwidthKbps) {
+                break;
+            }
+            remainingCount--;
             plan.invalidateEntry(other);
             Entry forward = other.flow.isReverse() && other.opposite != null ? other.opposite : other;
             refusedEpochs.put(forward.flow.key, forward.epoch);
-            evictedKeys.add(forward.flow.key);
+            if (evictedKeys.add(forward.flow.key)) {
+                freedKbps += other.bandwidthKbps;
+            }
         }
-        return !evicted.isEmpty() && preemptingEntries.add(entry);
+        return !candidates.isEmpty() && preemptingEntries.add(entry);
     }
 
     private static boolean crossesShortage(Entry entry, Shortage shortage) {
