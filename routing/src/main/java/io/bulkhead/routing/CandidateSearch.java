@@ -205,6 +205,12 @@ final class CandidateSearch {
                 || !findings.droppedDomains.isEmpty();
     }
 
+    private Refusal explainOmittedDomain(int region) {
+        return Refusals.createRefusal(
+                RefusalReason.DOMAIN_UNAVAILABLE,
+                "paths may exist through a domain in " + getId(region) + " that is unavailable, barred or slow");
+    }
+
     /** Explains why {@link #findCandidate} returned null. */
     Refusal explainRefusal(TopologyView view, IntPredicate hasCapacity, boolean capacityLimited) {
         if (demand.isEndDomain(findings.unavailableRegion)) {
@@ -222,6 +228,10 @@ final class CandidateSearch {
             return refusal;
         }
         if (findings.isInconclusive()) {
+            int region = findings.findRegionWithFaultyDomain();
+            if (region != BoundaryTopology.NO_DOMAIN) {
+                return explainOmittedDomain(region);
+            }
             return Refusals.createRefusal(
                     RefusalReason.SEARCH_LIMIT, "a domain rejected legs without proof that it has none");
         }
@@ -244,10 +254,7 @@ final class CandidateSearch {
             for (int leg = 0; leg < path.getLegCount(); leg++) {
                 int domain = path.getDomain(leg);
                 if (view.isAvailable(domain) && !view.isFullyAvailable(domain)) {
-                    return Refusals.createRefusal(
-                            RefusalReason.DOMAIN_UNAVAILABLE,
-                            "paths may exist through a domain in " + getId(domain)
-                                    + " that is unavailable, barred or slow");
+                    return explainOmittedDomain(domain);
                 }
                 if (leg == 0 || leg == path.links.length) {
                     continue;

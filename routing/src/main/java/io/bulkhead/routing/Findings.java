@@ -155,6 +155,15 @@ final class Findings {
                         .anyMatch(request -> request.correction().getInconclusive());
     }
 
+    /** Returns a region that gave up on a late or faulty domain, or {@link BoundaryTopology#NO_DOMAIN}. */
+    int findRegionWithFaultyDomain() {
+        return correctedRequests.stream()
+                .filter(request -> request.correction().getOmitsFaultyDomain())
+                .mapToInt(CorrectedRequest::domain)
+                .findFirst()
+                .orElse(BoundaryTopology.NO_DOMAIN);
+    }
+
     /** Returns the regions that may have further legs through their last resorts. */
     BitSet findRegionsWithLastResorts() {
         BitSet regions = new BitSet();

@@ -120,17 +120,17 @@ public final class InteriorRouter {
         conditions = sink;
     }
 
-    /** Runs {@code search}, on any router with this ledger, as if the links that leave {@code switches} were full. */
-    public <T> T searchWithoutTransit(IntSet switches, Supplier<T> search) {
-        addToOutgoingLinks(switches, -CapacityLedger.EXCLUSION_KBPS);
+    /** Runs {@code search}, on any router with this ledger, as if {@code directedLinks} were full. */
+    public <T> T searchWithoutLinks(IntSet directedLinks, Supplier<T> search) {
+        addToLinks(directedLinks, -CapacityLedger.EXCLUSION_KBPS);
         try {
             return search.get();
         } finally {
-            addToOutgoingLinks(switches, CapacityLedger.EXCLUSION_KBPS);
+            addToLinks(directedLinks, CapacityLedger.EXCLUSION_KBPS);
         }
     }
 
-    /** As {@link #searchWithoutTransit}, with every link full that has no direction in {@code directedLinks}. */
+    /** As {@link #searchWithoutLinks}, with every link full that has no direction in {@code directedLinks}. */
     public <T> T searchWithin(BitSet directedLinks, Supplier<T> search) {
         addToOtherLinks(directedLinks, -CapacityLedger.EXCLUSION_KBPS);
         try {
@@ -148,11 +148,9 @@ public final class InteriorRouter {
         }
     }
 
-    private void addToOutgoingLinks(IntSet switches, long residualKbps) {
-        for (int switchNumber : switches) {
-            for (int link : graph.outgoingLinks[switchNumber]) {
-                ledger.residualsKbps[link] += residualKbps;
-            }
+    private void addToLinks(IntSet directedLinks, long residualKbps) {
+        for (int link : directedLinks) {
+            ledger.residualsKbps[link] += residualKbps;
         }
     }
 

@@ -32,8 +32,10 @@ public final class RegionNegotiation {
     private final Demand demand;
     private final BitSet excludedDomains;
     private final Findings findings = new Findings();
+    private final BitSet domainsDroppedForRequest = new BitSet(0);
     private @Nullable Candidate candidate;
     private int answeredCount;
+    private boolean omitsFaultyDomain;
     private BitSet avoidedLastResorts;
     private List<Integer> rankedLastResorts = List.of();
     private BitSet avoidedLinks = new BitSet(0);
@@ -78,7 +80,14 @@ public final class RegionNegotiation {
     /** Goes on without a child that has failed the last {@link Step.Ask}. No hold of that Ask counts any more. */
     public void dropDomain(int domain) {
         findings.dropDomain(domain);
+        omitsFaultyDomain = true;
         candidate = null;
+    }
+
+    /** As {@link #dropDomain}, but the correction still counts the legs through {@code domain}, so the parent tries other ports. */
+    public void dropDomainForRequest(int domain) {
+        dropDomain(domain);
+        domainsDroppedForRequest.set(domain);
     }
 
     /** Returns an Ask, an answer, or {@link Step.Invalid}, after which the search can go on with {@link #dropDomain}. */
@@ -189,8 +198,10 @@ public final class RegionNegotiation {
         } else if (admitsAvoided) {
             avoidedLastResorts = new BitSet();
         }
+        boolean hasDroppedDomains = !findings.droppedDomains.isEmpty();
+        findings.droppedDomains.andNot(domainsDroppedForRequest);
         // The correction holds for all of the flow's candidates, so no exclusion may raise it.
-        if (findings.discardExclusions() || next != null || admitsAvoided) {
+        if (findings.discardExclusions() || next != null || admitsAvoided || !domainsDroppedForRequest.isEmpty()) {
             leaves = List.of(new PairSearch.Leaf(createConstraints(), 0));
         }
         CostCorrection.Builder correction = RegionCorrection.build(demand, finder, request.message, leaves);
@@ -201,7 +212,9 @@ public final class RegionNegotiation {
                 .setOmitsLastResorts(!avoidedLastResorts.isEmpty()
                         || !findings.findRegionsWithLastResorts().isEmpty())
                 .setEndpointUnavailable(demand.isEndDomain(findings.unavailableRegion))
-                .setInconclusive(findings.isInconclusive() || !findings.droppedDomains.isEmpty());
+                .setOmitsFaultyDomain(
+                        omitsFaultyDomain || findings.findRegionWithFaultyDomain() != BoundaryTopology.NO_DOMAIN)
+                .setInconclusive(findings.isInconclusive() || hasDroppedDomains);
         fullLinks = finder.fullLinks;
         Step.Answered result = offer == null ? NO_LEG_AT_ALL : offer;
         return new Step.Answered(

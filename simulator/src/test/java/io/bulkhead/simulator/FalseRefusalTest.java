@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flows that are refused although they have a compliant path. A failed set-up throws no AssertionError. */
@@ -27,39 +29,63 @@ class FalseRefusalTest {
     private static final int LABEL_TABLE = 2;
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowSharesTheSegmentsOfAFullLabelTable() {
-        checkState(putFlowAcrossFullTable(false) == FlowState.INSTALLED);
+        checkState(putFlowAcrossFullTable(3, false) == FlowState.INSTALLED);
 
-        assertThat(putFlowAcrossFullTable(true)).isEqualTo(FlowState.INSTALLED);
+        assertThat(putFlowAcrossFullTable(3, true)).isEqualTo(FlowState.INSTALLED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowSharesASegmentWhoseLegDivergesAfterTheFullSwitch() {
+        checkState(putFlowAcrossFullTable(4, false) == FlowState.INSTALLED);
+
+        assertThat(putFlowAcrossFullTable(4, true)).isEqualTo(FlowState.INSTALLED);
     }
 
     /** Both legs cross the switch with the full table. The longer has its entry there already, and the shorter has none. */
-    private static FlowState putFlowAcrossFullTable(boolean hasShorterLeg) {
+    private static FlowState putFlowAcrossFullTable(int switchCount, boolean hasShorterLeg) {
         NetworkBuilder builder = new NetworkBuilder();
-        List<Switch> switches = builder.addDomain("a", 3);
-        builder.addLink(switches.get(0), switches.get(1), 100, WIDE_KBPS, List.of());
-        builder.addLink(switches.get(1), switches.get(2), 500, WIDE_KBPS, List.of());
-        String shorterLinkId = builder.addLink(switches.get(1), switches.get(2), 100, WIDE_KBPS, List.of());
+        List<Switch> switches = builder.addDomain("a", switchCount);
+        int lastIndex = switchCount - 1;
+        for (int index = 1; index < lastIndex; index++) {
+            builder.addLink(switches.get(index - 1), switches.get(index), 100, WIDE_KBPS, List.of());
+        }
+        builder.addLink(switches.get(lastIndex - 1), switches.get(lastIndex), 500, WIDE_KBPS, List.of());
+        String shorterLinkId =
+                builder.addLink(switches.get(lastIndex - 1), switches.get(lastIndex), 100, WIDE_KBPS, List.of());
         ContainmentFixture fixture = new ContainmentFixture(builder.build());
         Fabric fabric = fixture.simulation.fabric();
         fabric.setLinkCut(shorterLinkId, true, MS);
         fixture.runForMs(1_000);
-        fixture.putFlow(createLocalFlow(1), 3_000);
+        fixture.putFlow(createLocalFlow(1, lastIndex), 3_000);
         SwitchTables tables = fabric.getSwitch(switches.get(1).id()).getTables();
         tables.setMaxEntryCount(LABEL_TABLE, tables.getFlowTable(LABEL_TABLE).getEntryCount());
         fabric.setLinkCut(shorterLinkId, !hasShorterLeg, MS);
         fixture.runForMs(5_000);
-        FlowSpec flow = createLocalFlow(2);
+        FlowSpec flow = createLocalFlow(2, lastIndex);
         fixture.putFlow(flow, 5_000);
         return fixture.getRecord(flow).getState();
     }
 
-    private static FlowSpec createLocalFlow(int port) {
+    private static FlowSpec createLocalFlow(int port, int destinationIndex) {
         return TestNetworks.createFlow(port, 1_000).toBuilder()
                 .setSource(getEndpointId("a", 0))
-                .setDestination(getEndpointId("a", 2))
+                .setDestination(getEndpointId("a", destinationIndex))
                 .build();
+    }
+
+    /** The pause ends before the domain's session does, so the region's costs never change. */
+    @ParameterizedTest
+    @CsvSource({"c, 2500", "c, 3500", "c, 4500", "e, 4500"})
+    void flowIsRetriedOnceALateDomainOfARegionAnswers(String domainId, int pauseMs) {
+        ChainFixture fixture =
+                new ChainFixture(Conditions.FAST, Map.of("b", "east", "c", "east", "e", "east"), "200 a b c e");
+        fixture.cluster.getGroup(domainId).injectFault(Group.Fault.PAUSE, pauseMs * MS, true);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), pauseMs - 10);
+        checkState(fixture.getRecord(flow).getState() == FlowState.REFUSED);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(flow))).isLessThan(1_500);
     }
 
     @Test

@@ -68,8 +68,8 @@ final class SwitchAdmission {
         if (resources.areAllUnlimited() && backoffs.isEmpty()) {
             return search.get();
         }
-        IntSet avoidedSwitches = new IntArraySet();
-        LegOffer offer = avoidFullSwitches(search, SwitchAdmission::listLegs, avoidedSwitches);
+        IntSet avoidedLinks = new IntArraySet();
+        LegOffer offer = avoidFullSwitches(search, SwitchAdmission::listLegs, avoidedLinks);
         List<Resource> claimed = new ArrayList<>();
         LegOffer rejection = checkTerminals(reserve, offer, false, flow, claimed);
         if (rejection == null) {
@@ -82,20 +82,20 @@ final class SwitchAdmission {
             }
             return rejection;
         }
-        return avoidedSwitches.isEmpty() ? offer : FullSwitches.addCause(offer);
+        return avoidedLinks.isEmpty() ? offer : FullSwitches.addCause(offer);
     }
 
     LocalPlacement admitPlacement(IngressFlow flow, Supplier<LocalPlacement> search) {
         if (resources.areAllUnlimited() && backoffs.isEmpty()) {
             return search.get();
         }
-        IntSet avoidedSwitches = new IntArraySet();
-        LocalPlacement placement = avoidFullSwitches(search, LocalPlacement::legs, avoidedSwitches);
+        IntSet avoidedLinks = new IntArraySet();
+        LocalPlacement placement = avoidFullSwitches(search, LocalPlacement::legs, avoidedLinks);
         int pathCount = placement.legs().size();
         while (pathCount > 0 && !canAddIngress(flow, flow.getIngressSwitch(), pathCount)) {
             pathCount--;
         }
-        return pathCount == placement.legs().size() && (avoidedSwitches.isEmpty() || placement.refusal() == null)
+        return pathCount == placement.legs().size() && (avoidedLinks.isEmpty() || placement.refusal() == null)
                 ? placement
                 : FullSwitches.limitPlacement(placement, pathCount, interior.inventory.getId());
     }
@@ -150,21 +150,24 @@ final class SwitchAdmission {
                 .toList();
     }
 
-    /** Repeats {@code search}, without transit through more switches each time, until the segments of its legs fit. */
-    private <T> T avoidFullSwitches(Supplier<T> search, Function<T, List<Leg>> getLegs, IntSet avoidedSwitches) {
+    /**
+     * Repeats {@code search} until the segments of its legs fit. It avoids only the link by which a leg leaves a full switch,
+     * since a leg over another link may share a segment there.
+     */
+    private <T> T avoidFullSwitches(Supplier<T> search, Function<T, List<Leg>> getLegs, IntSet avoidedLinks) {
         while (true) {
-            T result = interior.router.searchWithoutTransit(avoidedSwitches, search);
-            int previousCount = avoidedSwitches.size();
+            T result = interior.router.searchWithoutLinks(avoidedLinks, search);
+            int previousCount = avoidedLinks.size();
             List<Resource> claimed = new ArrayList<>();
             for (Leg leg : getLegs.apply(result)) {
                 int lastIndex = Math.min(legs.countNewSegments(leg), leg.getLinkCount() - 1);
                 for (int index = 1; index <= lastIndex; index++) {
                     if (!claimSegment(interior.getSwitch(leg, index), claimed)) {
-                        avoidedSwitches.add(interior.getSwitch(leg, index));
+                        avoidedLinks.add(leg.getLink(index));
                     }
                 }
             }
-            if (avoidedSwitches.size() == previousCount) {
+            if (avoidedLinks.size() == previousCount) {
                 return result;
             }
         }

@@ -1,5 +1,7 @@
 package io.bulkhead.controller.region;
 
+import com.google.common.primitives.Ints;
+import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Timing;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,13 +20,17 @@ final class CulpritSets {
     private record Lifetime(long startNs, long endNs) {}
 
     private final Map<List<Integer>, Lifetime> lifetimes = new LinkedHashMap<>();
+    private final TrustRegistry trust;
+
+    CulpritSets(TrustRegistry trust) {
+        this.trust = trust;
+    }
 
     /**
      * The group above excuses one wrong guess. So if the latest lossy route, created at {@code routeCreatedNs}, has already
      * avoided a part of an earlier set, legs avoid every domain that is in both.
      */
     void addSet(List<Integer> domains, long routeCreatedNs, long nowNs) {
-        removeExpired(nowNs);
         List<List<Integer>> sets = new ArrayList<>(List.of(domains));
         lifetimes.forEach((earlier, lifetime) -> {
             if (routeCreatedNs > lifetime.startNs() && !domains.containsAll(earlier)) {
@@ -40,8 +46,7 @@ final class CulpritSets {
     }
 
     /** Returns a set of which every member satisfies {@code isTransit}, or an empty list. */
-    List<Integer> findCrossedSet(IntPredicate isTransit, long nowNs) {
-        removeExpired(nowNs);
+    List<Integer> findCrossedSet(IntPredicate isTransit) {
         for (List<Integer> domains : lifetimes.keySet()) {
             if (domains.stream().allMatch(isTransit::test)) {
                 return domains;
@@ -50,7 +55,11 @@ final class CulpritSets {
         return List.of();
     }
 
-    private void removeExpired(long nowNs) {
-        lifetimes.values().removeIf(lifetime -> nowNs >= lifetime.endNs());
+    /** Removes the sets that have expired, or had a member released since their latest loss. Returns whether there were any. */
+    boolean removeObsoleteSets(long nowNs) {
+        return lifetimes.entrySet().removeIf(entry -> {
+            long endNs = entry.getValue().endNs();
+            return nowNs >= endNs || trust.hasReleaseSince(Ints.toArray(entry.getKey()), endNs - LIFETIME_NS);
+        });
     }
 }

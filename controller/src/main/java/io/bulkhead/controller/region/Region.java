@@ -49,6 +49,9 @@ public final class Region implements Uplink.Child {
 
     private static final int REPORT_BURST_COUNT = 200;
 
+    /** Each advertisement makes the parent retry its refused flows, which adds to the load that causes timeouts. */
+    private static final long READVERTISEMENT_INTERVAL_NS = 1_000 * Timing.MS;
+
     private final RegionContext context;
     private final DecisionLog decisions;
 
@@ -69,7 +72,12 @@ public final class Region implements Uplink.Child {
     private final Acknowledgements acknowledgements;
     private final TokenBucket reportLimit;
     private final Uplink uplink;
+    private final CulpritSets culpritSets;
+    private final TokenBucket readvertisementLimit = new TokenBucket(1, READVERTISEMENT_INTERVAL_NS);
     private long unreadCountAtHello;
+
+    /** Legs that were rejected may be usable again, although the costs are unchanged. */
+    private boolean hasNewLegs;
 
     public Region(
             RegionContext context,
@@ -87,7 +95,7 @@ public final class Region implements Uplink.Child {
         this.context = context;
         this.decisions = decisions;
         holds = new RegionHolds(context, legs);
-        CulpritSets culpritSets = new CulpritSets();
+        culpritSets = new CulpritSets(context.trust());
         PinnedRegionLegs pinnedLegs = new PinnedRegionLegs(context, store);
         planner = new RegionPlanner(context, legs, pinnedLegs, holds, report, culpritSets);
         routes = new InheritedRoutes(context, store, legs, report);
@@ -122,12 +130,16 @@ public final class Region implements Uplink.Child {
     private void onChildReport(Child child, Report childReport) {
         interruptions.onChildReport(child, childReport);
         relay.onChildReport(child, childReport);
+        if (childReport.getRepliesCount() > 0 && planner.takeTimeout(child.number)) {
+            hasNewLegs = true;
+        }
     }
 
     /** Runs before the flows are reconciled. */
     public void applyCommands(long nowNs) {
         interruptions.checkSessions(nowNs);
         planner.checkSessions();
+        hasNewLegs |= culpritSets.removeObsoleteSets(nowNs);
         StateRecovery recovery = context.engine().recovery;
         if (recovery.takeNewUnknownFlow()
                 || (recovery.isReadAwaited() && recovery.countUnread() < unreadCountAtHello)) {
@@ -194,6 +206,10 @@ public final class Region implements Uplink.Child {
         ParentSession session = uplink.findOpenSession();
         if (session != null) {
             acknowledgements.advance(session, nowNs);
+            if (hasNewLegs && readvertisementLimit.tryAcquire(nowNs)) {
+                hasNewLegs = false;
+                advertiser.addAll(nowNs);
+            }
             advertiser.addChanges(nowNs);
             impairments.repeatReports(nowNs);
             inspectionRelay.reportFinishedPass();

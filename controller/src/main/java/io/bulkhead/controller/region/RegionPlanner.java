@@ -131,6 +131,9 @@ final class RegionPlanner {
     /** Each leader counts topology versions from 0, and must not repeat the condition IDs of another. */
     private final long conditionIdOffset;
 
+    /** The children that a request has dropped after a timeout, and that have not answered since. */
+    private final BitSet timedOutDomains = new BitSet();
+
     private long roundCount;
     private long checkedNs;
     private int runningSearchCount;
@@ -371,11 +374,19 @@ final class RegionPlanner {
         for (int domain : lateDomains) {
             context.trust().markSlow(domain, nowNs);
             negotiation.dropDomain(domain);
+            timedOutDomains.set(domain);
         }
         if (lateDomains.length > 0) {
             holdLinks(request, IntArrays.EMPTY_ARRAY);
             queueSearch(request);
         }
+    }
+
+    /** Returns, once, whether a request has dropped {@code domain} after a timeout. */
+    boolean takeTimeout(int domain) {
+        boolean hasTimedOut = timedOutDomains.get(domain);
+        timedOutDomains.clear(domain);
+        return hasTimedOut;
     }
 
     private void dispatchSearches() {
@@ -419,9 +430,9 @@ final class RegionPlanner {
             return;
         }
         List<Integer> culprits = culpritSets.findCrossedSet(
-                domain -> ask.domains().get(domain) && !request.resolved.hasEndpointIn(domain), nowNs);
+                domain -> ask.domains().get(domain) && !request.resolved.hasEndpointIn(domain));
         if (!culprits.isEmpty()) {
-            Objects.requireNonNull(request.negotiation).dropDomain(selectAvoidable(culprits, ask));
+            avoidCulprit(Objects.requireNonNull(request.negotiation), culprits, ask);
             holdLinks(request, IntArrays.EMPTY_ARRAY);
             queueSearch(request);
             return;
@@ -448,8 +459,18 @@ final class RegionPlanner {
                 .beginRound(template, ask.requests(), (round, lastDomain) -> onAnswered(request, round), nowNs);
     }
 
-    /** Prefers a domain in the middle of a leg, since the parent has chosen the ports at its ends. */
-    private int selectAvoidable(List<Integer> domains, Step.Ask ask) {
+    /** Prefers a domain in the middle of a leg. One at a port may serve the parent's other ports without the rest of the set. */
+    private void avoidCulprit(RegionNegotiation negotiation, List<Integer> culprits, Step.Ask ask) {
+        int domain = culprits.size() == 1 ? culprits.get(0) : findMiddleDomain(culprits, ask);
+        if (domain >= 0) {
+            negotiation.dropDomain(domain);
+        } else {
+            negotiation.dropDomainForRequest(culprits.get(0));
+        }
+    }
+
+    /** Returns one of {@code domains} that has two of the links of {@code ask}, or -1. */
+    private int findMiddleDomain(List<Integer> domains, Step.Ask ask) {
         BoundaryTopology topology = context.topology();
         return domains.stream()
                 .filter(domain -> Arrays.stream(ask.directedLinks())
@@ -457,7 +478,7 @@ final class RegionPlanner {
                                 .count()
                         > 1)
                 .findFirst()
-                .orElse(domains.get(0));
+                .orElse(-1);
     }
 
     /** Returns false, and keeps the earlier links, if {@code links} no longer have room. */
