@@ -8,6 +8,8 @@
 
 **Fix.** At most 64 are out at a time. The p99 was then 0.32, 0.38 and 0.93 s, the last on a contended host.
 
-**Cost.** A flow that needs more evictions stays refused in the plan, although its priority is higher. A complete fix needs domains to name the entries on their full links.
+That limit refused a wide flow of high priority, so a flow now evicts further entries until their bandwidths add up to its own. This was not measured at full size.
 
-**Test.** `RepairOrderTest.preemptionLeavesMostOfAPlanReady`. The case of the wide flow beside it is expected to fail.
+**Cost.** A flow stays refused in the plan, although its priority is higher, if it joins while 64 entries are out, or if those that it evicts are not on the full link. A complete fix needs domains to name the entries on their full links.
+
+**Test.** `RepairOrderTest.preemptionLeavesMostOfAPlanReady`. `wideFlowThatIsAddedToAFullPlanTakesTheCapacityOfManyLowerPriorities` has the wide flow. The case of two wide flows is expected to fail.
