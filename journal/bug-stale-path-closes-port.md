@@ -16,6 +16,9 @@ route that gets a stale path's label again is failed.
 **Limit.** An overbooked port stays closed until its stale paths end, also to a flow that would fit, since the parent would offer the same path again.
 A flow that moves counts with its old and its new path, so a move can close a port that is over half full.
 
+**Failed attempt.** Reopening the port once its load fitted placed the narrow flow, but each reopening woke the flows that did not fit. In the simulator,
+30 of them caused 1,083 retries in 30 s of an otherwise idle network. The parent would have to know the stale load of the port.
+
 **Cost.** New fields in the Welcome and in a retiring path's record.
 
 **Tests.** `StalePathTest`, `StaleLabelTest`. `flowThatFitsIsPlacedAfterOneThatDidNot` shows the limit, and is expected to fail.
