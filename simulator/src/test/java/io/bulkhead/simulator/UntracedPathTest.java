@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.TestNetworks.createFlow;
@@ -19,6 +20,7 @@ import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.Scope;
 import io.bulkhead.simulator.OperationsClient.Target;
+import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.cluster.ParentMode;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains, diversity groups and pinned flows beside paths that their group does not know, or knows only in part. */
 class UntracedPathTest {
@@ -99,6 +102,40 @@ class UntracedPathTest {
                 .containsExactly("a");
         simulation.fabric().getSwitch(source.get(0).id()).getHost().setIsolated(false);
         assertDrainEndsBlocked(simulation, Element.Kind.SRLG, "duct");
+    }
+
+    /** After the backup, the first member is deleted, and the second moves into its SRLG. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void restoredMemberAvoidsTheLaterPathOfAnother() {
+        addLink(source.get(0), destination, 100, "duct");
+        String disjoint = addLink(source.get(0), destination, 200);
+        String shared = addLink(transit, destination, 100, "duct");
+        String slow = addLink(transit, destination, 5_000);
+        // Without the checker, for which a restored flow is a lost delete.
+        Fabric fabric = new Fabric(scheduler, builder.build());
+        Cluster cluster = new Cluster(scheduler, fabric, Map.of(), DomainWrapper.NONE, ParentMode.MODEL);
+        FlowSpec first = createSpec(1).setDiversityGroup("group").build();
+        FlowSpec second = createSpec(2)
+                .setSource(getEndpointId("b", 0))
+                .setDiversityGroup("group")
+                .build();
+        for (FlowSpec flow : List.of(first, second)) {
+            cluster.getOperator().putFlow(flow);
+            scheduler.runFor(6 * SECOND_NS);
+        }
+        cluster.getGroup(Network.PARENT_GROUP).saveBackup();
+        cluster.getOperator().deleteFlow(first.getId());
+        scheduler.runFor(6 * SECOND_NS);
+        fabric.setLinkCut(slow, true, 0);
+        scheduler.runFor(6 * SECOND_NS);
+
+        cluster.getGroup("b").injectFault(Group.Fault.KILL, 10 * SECOND_NS, true);
+        cluster.getGroup(Network.PARENT_GROUP).restoreBackup(SECOND_NS);
+        scheduler.runFor(20 * SECOND_NS);
+
+        checkState(listActiveLinks(fabric, second).equals(List.of(shared)));
+        assertThat(listActiveLinks(fabric, first)).containsExactly(disjoint);
     }
 
     @Test
