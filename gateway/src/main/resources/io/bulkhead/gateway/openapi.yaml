@@ -628,7 +628,7 @@ components:
       description: >-
         Null if the health is `ok`; otherwise a cause such as `not_installed`, `no_standby`, `rules_not_met`,
         `path_failed`, `standby_failed`, `packet_loss`, `latency_exceeded`, `access_port_down`, `rule_missing`,
-        `removal_unconfirmed`, `path_unverified`,
+        `removal_unconfirmed`, `path_unverified`, `meter_exceeded`,
         `fragments_dropped`, `source_domain_unreachable` or `ingress_switch_disconnected`.
 
     ChangeCause: {type: string, enum: [request, path_failure, retry, maintenance, reoptimization]}

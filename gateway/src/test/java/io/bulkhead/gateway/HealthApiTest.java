@@ -58,6 +58,19 @@ class HealthApiTest extends GatewayTestBase {
     }
 
     @Test
+    void exceededMeterHidesNoRefusal() throws Exception {
+        List<String> ids = cluster.putFlows(2);
+        cluster.installFlows(ids);
+
+        cluster.parent.updateFlows(
+                ids, flow -> flow.getHealthBuilder().setLevel(Level.DEGRADED).setCause(Cause.METER_EXCEEDED));
+        cluster.parent.updateFlows(ids.subList(1, 2), flow -> flow.setState(FlowState.REFUSED));
+
+        assertThat(listValues("/v1/flows?health=degraded", "flows", "health_cause"))
+                .containsExactly("meter_exceeded", "rules_not_met");
+    }
+
+    @Test
     void flowWithinOneSwitchLacksNoStandby() throws Exception {
         List<String> ids = cluster.putFlows(1);
         cluster.installFlows(ids);

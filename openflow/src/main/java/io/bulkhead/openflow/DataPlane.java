@@ -256,6 +256,9 @@ public interface DataPlane {
         /** A host has sent a fragmented datagram. It belongs to the first of {@code matches} that a flow has, if any. */
         default void onFragmentDropped(List<FlowMatch> matches) {}
 
+        /** The meter of this flow has dropped packets since its previous reading. */
+        default void onMeterExceeded(FlowMatch match) {}
+
         /** A periodic audit has ended. The driver repairs a difference by itself, and then audits the switch again. */
         default void onTablesAudited(int switchNumber, AuditResult result) {}
 

@@ -145,7 +145,7 @@ class QueueAndMeterTest {
         }
     }
 
-    /** A meter counts no padding, and only a second meter for each flow could limit its packets. */
+    /** A meter counts no padding, and is lowered only after its next reading. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void floodOfUnpaddedFramesStaysWithinReservation() {

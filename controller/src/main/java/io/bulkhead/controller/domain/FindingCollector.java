@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates what is wrong with switches, links and ports into the endpoints, legs and flows that the parent knows. */
@@ -49,7 +50,7 @@ final class FindingCollector {
             }
         }
         // A later finding about the same flow replaces this one.
-        addFragmentingFlows(findings);
+        addIngressDrops(findings);
         BitSet disconnectedSwitches =
                 detectDisconnectedSwitches(network, areAllSilent, context.environment.getTimeNs());
         context.forwardingVerifier.checkSwitches(disconnectedSwitches, context.environment.getTimeNs());
@@ -119,22 +120,34 @@ final class FindingCollector {
                 .build();
     }
 
-    private void addFragmentingFlows(Findings.Builder findings) {
-        List<Long> flowKeys = context.switchFindings.pruneFragments(context.environment.getTimeNs()).stream()
-                .flatMap(matches -> matches.stream()
+    private void addIngressDrops(Findings.Builder findings) {
+        long nowNs = context.environment.getTimeNs();
+        addDegradedFlows(
+                findings,
+                FlowHealth.Cause.METER_EXCEEDED,
+                context.switchFindings.pruneMeterDrops(nowNs).stream()
                         .map(flows::findFlow)
-                        .filter(Objects::nonNull)
-                        .limit(1))
-                .map(flow -> flow.key)
-                .distinct()
-                .sorted()
-                .toList();
+                        .filter(Objects::nonNull));
+        addDegradedFlows(
+                findings,
+                FlowHealth.Cause.FRAGMENTS_DROPPED,
+                context.switchFindings.pruneFragments(nowNs).stream()
+                        .flatMap(matches -> matches.stream()
+                                .map(flows::findFlow)
+                                .filter(Objects::nonNull)
+                                .limit(1)));
+    }
+
+    private static void addDegradedFlows(
+            Findings.Builder findings, FlowHealth.Cause cause, Stream<IngressFlow> degradedFlows) {
+        List<Long> flowKeys =
+                degradedFlows.map(flow -> flow.key).distinct().sorted().toList();
         if (!flowKeys.isEmpty()) {
             findings.addFlowsBuilder()
                     .addAllFlowKeys(flowKeys)
                     .setHealth(FlowHealth.newBuilder()
                             .setLevel(FlowHealth.Level.DEGRADED)
-                            .setCause(FlowHealth.Cause.FRAGMENTS_DROPPED));
+                            .setCause(cause));
         }
     }
 

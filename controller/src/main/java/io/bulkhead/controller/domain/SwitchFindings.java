@@ -2,6 +2,7 @@ package io.bulkhead.controller.domain;
 
 import io.bulkhead.openflow.DataPlane.AuditResult;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
+import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
@@ -10,10 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** What the driver has found wrong with switches that are synchronized: altered tables, duplicate datapath IDs, and dropped fragments. */
+/** What the driver has found wrong with switches that are synchronized: altered tables, duplicate datapath IDs, and packets dropped at the ingress. */
 final class SwitchFindings {
     /** A repair takes milliseconds. Its alarm stays long enough for monitoring to see it. */
     private static final long RETENTION_NS = 60_000_000_000L;
+
+    /** The parent applies one change of findings in 2 s. Hosts that exceed their meters may take only half of those. */
+    private static final long METER_REPORT_INTERVAL_NS = 4_000_000_000L;
 
     /**
      * A switch's latest audit with a difference.
@@ -27,6 +31,26 @@ final class SwitchFindings {
 
     /** By the matches of {@link io.bulkhead.openflow.DataPlane.Listener#onFragmentDropped}: the time of the latest fragment. */
     private final Map<List<FlowMatch>, Long> fragmentTimesNs = new LinkedHashMap<>();
+
+    /** By flow: when its meter was last seen to have dropped packets. */
+    private final Map<FlowMatch, Long> meterDropTimesNs = new LinkedHashMap<>();
+
+    private final TokenBucket meterReportLimit = new TokenBucket(1, METER_REPORT_INTERVAL_NS);
+    private List<FlowMatch> reportedMeterDrops = List.of();
+
+    void recordMeterDrop(FlowMatch match, long nowNs) {
+        meterDropTimesNs.put(match, nowNs);
+    }
+
+    /** Returns the flows whose meters have dropped packets recently, and forgets the others. */
+    List<FlowMatch> pruneMeterDrops(long nowNs) {
+        meterDropTimesNs.values().removeIf(timeNs -> nowNs - timeNs >= RETENTION_NS);
+        List<FlowMatch> matches = List.copyOf(meterDropTimesNs.keySet());
+        if (!matches.equals(reportedMeterDrops) && meterReportLimit.tryAcquire(nowNs)) {
+            reportedMeterDrops = matches;
+        }
+        return reportedMeterDrops;
+    }
 
     void recordFragment(List<FlowMatch> matches, long nowNs) {
         fragmentTimesNs.put(matches, nowNs);

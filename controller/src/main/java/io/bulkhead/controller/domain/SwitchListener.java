@@ -97,6 +97,11 @@ final class SwitchListener implements DataPlane.Listener {
     }
 
     @Override
+    public void onMeterExceeded(DataPlane.FlowMatch match) {
+        context.switchFindings.recordMeterDrop(match, context.environment.getTimeNs());
+    }
+
+    @Override
     public void onDuplicateSwitches(Int2ObjectMap<String> addresses) {
         context.switchFindings.setDuplicateAddresses(addresses);
     }

@@ -36,7 +36,8 @@ public final class FlowHealths {
         if (pathCount == 0) {
             return flow.getCause() == ChangeCause.PATH_FAILURE ? PATH_FAILED : NOT_INSTALLED;
         }
-        if (reported.getLevel() == Level.DEGRADED) {
+        // A host's excess must not hide a missing standby or a refusal.
+        if (reported.getLevel() == Level.DEGRADED && reported.getCause() != Cause.METER_EXCEEDED) {
             return reported;
         }
         if (pathCount == 1
@@ -44,7 +45,7 @@ public final class FlowHealths {
                 && !flow.getPaths(0).getNeedsNoStandby()) {
             return NO_STANDBY;
         }
-        return flow.getState() == FlowState.REFUSED ? RULES_NOT_MET : FlowHealth.getDefaultInstance();
+        return flow.getState() == FlowState.REFUSED ? RULES_NOT_MET : reported;
     }
 
     public static boolean isForwarding(FlowHealth health) {

@@ -2,13 +2,19 @@ package io.bulkhead.openflow.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.bulkhead.model.MeterLimit;
+import io.bulkhead.model.QueueModel;
+import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.RuleId.HopId;
+import io.bulkhead.openflow.RuleId.IngressId;
 import io.bulkhead.openflow.pipeline.ChangeSet.MeteredRule;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.MeterStatistics;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -55,6 +61,9 @@ public final class RateMeters {
         }
     }
 
+    /** A new leader's first reading covers a meter's whole life, and so may not show the present. */
+    private static final long MAX_READING_INTERVAL_NS = 60_000_000_000L;
+
     private final StagedRules rules;
     private final TableCapacity capacity;
 
@@ -80,6 +89,44 @@ public final class RateMeters {
             changes.modifiedRules.add(new TrackedMeter(key, rule));
         }
         return isChanged;
+    }
+
+    public boolean hasIngressRules() {
+        return Iterables.any(rules.getCommitted().values(), rule -> rule.id instanceof IngressId);
+    }
+
+    /**
+     * Evaluates a periodic reading of the flows' meters. The next {@link #advanceTime} lowers those whose labels need more room.
+     *
+     * @param serialNumberLimit as in {@link DesiredTables#findCounter}
+     * @param onDropped receives each flow whose meter has dropped packets since its previous reading
+     */
+    public void addIngressReadings(
+            Long2ObjectMap<IngressUsage> totalsByMeterId, long serialNumberLimit, Consumer<FlowMatch> onDropped) {
+        for (Long2ObjectMap.Entry<Rule> entry : Long2ObjectMaps.fastIterable(rules.getCommitted())) {
+            Rule rule = entry.getValue();
+            if (rule.id instanceof IngressId id && !rule.isStandby() && rule.state.serialNumber < serialNumberLimit) {
+                IngressUsage total = totalsByMeterId.getOrDefault(rule.state.meterId, rule.state.totalUsage);
+                IngressUsage usage = total.subtract(rule.state.totalUsage);
+                rule.state.totalUsage = total;
+                if (usage.durationNs() <= MAX_READING_INTERVAL_NS) {
+                    checkFrameLength(entry.getLongKey(), rule, usage);
+                    if (usage.droppedCount() > 0) {
+                        onDropped.accept(id.match());
+                    }
+                }
+            }
+        }
+    }
+
+    /** The comparison with the applied rate keeps a meter low until its host has sent well below the reservation. */
+    private void checkFrameLength(long key, Rule rule, IngressUsage usage) {
+        MeterLimit limit =
+                rule.state.rateMeter == null ? getDesiredLimit(rule) : rule.state.rateMeter.getAppliedLimit();
+        if (QueueModel.isUnpaddedExcess(limit.rateKbps(), usage.packetCount(), usage.byteCount(), usage.durationNs())) {
+            getMeter(rule).recordUnpaddedExcess(timeMs);
+            transientKeys.add(key);
+        }
     }
 
     /** Returns whether {@link #advanceTime} has a modification that should not wait for the next tick. */

@@ -29,6 +29,9 @@ final class Rule {
         /** Null until the limit of the rule's meter changes. */
         @Nullable
         RateMeter rateMeter;
+
+        /** The latest periodic reading of a flow's meter. */
+        IngressUsage totalUsage = IngressUsage.NONE;
     }
 
     final RuleId id;

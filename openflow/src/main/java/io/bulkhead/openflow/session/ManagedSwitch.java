@@ -58,6 +58,7 @@ final class ManagedSwitch implements SessionHandler {
     private final SwitchMonitor monitor;
     private final CounterReader counterReader;
     private final MeterReader meterReader;
+    private final IngressMeterReader ingressMeterReader;
     private final SwitchAuditor auditor;
     private final CapacityMonitor capacityMonitor;
     private final BarrierQueue barriers = new BarrierQueue();
@@ -95,6 +96,7 @@ final class ManagedSwitch implements SessionHandler {
         this.monitor = new SwitchMonitor(layout, term.listener(), term.onProbe());
         this.counterReader = new CounterReader(tables, term.listener());
         this.meterReader = new MeterReader(counterReader::hasLiveCounters);
+        this.ingressMeterReader = new IngressMeterReader(switchNumber, tables, term.listener());
         this.auditor = new SwitchAuditor(switchNumber, tables, term.listener());
         this.capacityMonitor = new CapacityMonitor(switchNumber, tables.getCapacity(), term.listener());
     }
@@ -241,6 +243,7 @@ final class ManagedSwitch implements SessionHandler {
         reviewMeters(SwitchDriver.TICK_INTERVAL_MS);
         if (phase == Phase.WRITING) {
             tables.getRateMeters().listThrottledRules().forEach(rule -> meterReader.requestReading(getSession(), rule));
+            ingressMeterReader.onTick(getSession());
         }
         if (session == null || phase == Phase.WAITING_FOR_ADOPTION) {
             if (remainingConnectTicks > 0 && --remainingConnectTicks == 0) {
@@ -288,7 +291,7 @@ final class ManagedSwitch implements SessionHandler {
 
     @Override
     public void onMessage(byte[] message) {
-        if (counterReader.handleReply(message)) {
+        if (counterReader.handleReply(message) || ingressMeterReader.handleReply(message)) {
             return;
         }
         if (meterReader.handleReply(message)) {
@@ -347,6 +350,7 @@ final class ManagedSwitch implements SessionHandler {
         barriers.cancelBarriers();
         counterReader.cancelRequests();
         meterReader.cancelRequests();
+        ingressMeterReader.cancelRequest();
         tables.getCapacity().discardErrors();
     }
 

@@ -31,13 +31,17 @@ public final class MeterStatistics {
         return Wire.readU32(reply, offset);
     }
 
+    public long getPacketCount() {
+        return Wire.readU64(reply, offset + PACKET_COUNT_OFFSET);
+    }
+
     public long getByteCount() {
         return Wire.readU64(reply, offset + BYTE_COUNT_OFFSET);
     }
 
     /** Returns the number of packets that no band dropped. */
     public long getPassedPacketCount() {
-        return subtractDropped(Wire.readU64(reply, offset + PACKET_COUNT_OFFSET), 0);
+        return subtractDropped(getPacketCount(), 0);
     }
 
     public long getPassedByteCount() {

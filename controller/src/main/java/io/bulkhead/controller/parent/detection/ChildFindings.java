@@ -12,8 +12,10 @@ import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One child's findings, indexed, without the endpoints of other children and the values that are not defined. */
@@ -28,7 +30,7 @@ public final class ChildFindings {
 
     // The child chooses these keys, and HashMap stays fast when they collide.
     private final Map<Long, ImpairedLeg> legsById = new HashMap<>();
-    private final Map<Long, FlowHealth> healthByFlowKey = new HashMap<>();
+    private final Map<Long, FlowHealth> healthByFlowKey = new LinkedHashMap<>();
 
     ChildFindings(BoundaryTopology topology, int domain, Findings findings) {
         this.domain = domain;
@@ -71,8 +73,13 @@ public final class ChildFindings {
         return selected;
     }
 
-    boolean isEmpty() {
-        return !concernsRoutes() && disconnectedEndpoints.isEmpty() && healthByFlowKey.isEmpty();
+    /** Returns whether it concerns no flows but those of {@link #getFlowKeys}. */
+    boolean concernsOnlyListedFlows() {
+        return !concernsRoutes() && disconnectedEndpoints.isEmpty();
+    }
+
+    Set<Long> getFlowKeys() {
+        return healthByFlowKey.keySet();
     }
 
     /** Returns whether it may concern flows that start in another child. */

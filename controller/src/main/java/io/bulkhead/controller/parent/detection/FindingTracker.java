@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -127,9 +128,9 @@ public final class FindingTracker {
         for (Child child : context.children().getAll()) {
             ChildFindings findings = findingsByDomain[child.number];
             concernsRoutes |= isSilent(child.number);
-            if (findings != null && !findings.isEmpty()) {
+            if (findings != null) {
                 concernsRoutes |= findings.concernsRoutes();
-                for (Flow direction : child.ingressFlows) {
+                for (Flow direction : listCandidateFlows(child, findings)) {
                     if (findings.findHealth(direction, false) != null || hasImpairedFirstLeg(direction, findings)) {
                         affectedFlows.add(direction);
                     }
@@ -145,6 +146,17 @@ public final class FindingTracker {
                 }
             }
         }
+    }
+
+    /** Some host may exceed its meter at all times, which must not cost a scan of all flows. */
+    private Iterable<Flow> listCandidateFlows(Child child, ChildFindings findings) {
+        if (!findings.concernsOnlyListedFlows() || findings.getFlowKeys().size() > child.ingressFlows.size()) {
+            return child.ingressFlows;
+        }
+        return findings.getFlowKeys().stream()
+                .map(context.flows()::findByKey)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private static boolean hasImpairedFirstLeg(Flow direction, ChildFindings findings) {

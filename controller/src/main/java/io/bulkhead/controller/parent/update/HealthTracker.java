@@ -126,7 +126,10 @@ final class HealthTracker {
     }
 
     private static @Nullable FlowHealth selectWorse(@Nullable FlowHealth first, @Nullable FlowHealth second) {
-        return getSeverity(second) > getSeverity(first) ? second : first;
+        int difference = getSeverity(second) - getSeverity(first);
+        // A host's excess must not hide a fault of the network.
+        boolean yieldsTie = first != null && first.getCause() == FlowHealth.Cause.METER_EXCEEDED;
+        return difference > 0 || (difference == 0 && yieldsTie) ? second : first;
     }
 
     private static int getSeverity(@Nullable FlowHealth health) {

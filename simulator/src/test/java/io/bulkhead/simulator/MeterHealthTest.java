@@ -1,0 +1,82 @@
+package io.bulkhead.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.FlowHealth.Cause;
+import io.bulkhead.protocol.FlowHealth.Level;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.runtime.Conditions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each host sends 51.2 kbit/s, which is within its flow's bandwidth, but needs 59 kbit/s with the room for labels. */
+class MeterHealthTest {
+    private static final String CHAIN = "200 a b e";
+    private static final Map<String, String> REGIONS = Map.of("a", "west", "b", "west", "e", "east");
+
+    private static FlowSpec startFlow(ChainFixture fixture, String destination, int bandwidthKbps, int durationMs) {
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", destination).setBandwidthKbps(bandwidthKbps), 500);
+        for (int timeMs = 0; timeMs < durationMs; timeMs += 10) {
+            fixture.scheduler.schedule(
+                    timeMs * ChainFixture.MS,
+                    () -> fixture.fabric.sendPacket(FlowKey.of(flow), (wires, outcome) -> {}));
+        }
+        return flow;
+    }
+
+    private static Cause getCause(ChainFixture fixture, FlowSpec flow) {
+        return fixture.getRecord(flow).getHealth().getCause();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a,false", "e,false", "a,true", "b,true", "e,true"})
+    void flowIsDegradedWhileItsMeterDropsPackets(String destination, boolean hasRegions) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, hasRegions ? REGIONS : Map.of(), CHAIN);
+        FlowSpec conforming = startFlow(fixture, destination, 59, 20_000);
+        FlowSpec metered = startFlow(fixture, destination, 52, 20_000);
+        List<PathRecord> paths = fixture.getRecord(metered).getPathsList();
+
+        fixture.runForMs(15_000);
+        assertThat(fixture.getRecord(metered).getHealth().getLevel()).isEqualTo(Level.DEGRADED);
+        assertThat(getCause(fixture, metered)).isEqualTo(Cause.METER_EXCEEDED);
+        assertThat(getCause(fixture, conforming)).isEqualTo(Cause.NONE);
+
+        fixture.runForMs(70_000);
+        assertThat(getCause(fixture, metered)).isEqualTo(Cause.NONE);
+        assertThat(fixture.getRecord(metered).getPathsList()).isEqualTo(paths);
+    }
+
+    @Test
+    void newLeaderReportsOnlyPresentDrops() {
+        ChainFixture fixture = new ChainFixture(CHAIN);
+        FlowSpec ended = startFlow(fixture, "e", 52, 15_000);
+        FlowSpec continuing = startFlow(fixture, "e", 52, 100_000);
+        fixture.runForMs(80_000);
+
+        fixture.cluster.getGroup("a").injectFault(Group.Fault.KILL, 1_000 * ChainFixture.MS, true);
+        fixture.runForMs(12_000);
+
+        assertThat(getCause(fixture, ended)).isEqualTo(Cause.NONE);
+        assertThat(getCause(fixture, continuing)).isEqualTo(Cause.METER_EXCEEDED);
+    }
+
+    @Test
+    void meterHidesNoLossOnThePath() {
+        ChainFixture fixture = new ChainFixture(CHAIN);
+        FlowSpec flow = startFlow(fixture, "e", 52, 30_000);
+        fixture.runForMs(15_000);
+        assertThat(getCause(fixture, flow)).isEqualTo(Cause.METER_EXCEEDED);
+
+        int[] frameCount = {0};
+        fixture.dropPackets(true, wire -> wire.equals(fixture.getWire("b-e")) && ++frameCount[0] % 10 == 0);
+        fixture.runForMs(10_000);
+
+        assertThat(getCause(fixture, flow)).isEqualTo(Cause.PACKET_LOSS);
+    }
+}
