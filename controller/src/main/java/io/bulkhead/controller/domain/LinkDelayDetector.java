@@ -64,12 +64,14 @@ final class LinkDelayDetector {
         excessesNs.add(excessNs);
         long leastExcessNs = Collections.min(excessesNs);
         long greatestExcessNs = Collections.max(excessesNs);
-        // The bounds vary, and each change of the verdict costs a report. So it changes only when all of them disagree.
-        boolean isChanged = leastExcessNs >= verdictNs + MIN_CHANGE_NS || greatestExcessNs <= verdictNs - MIN_CHANGE_NS;
+        // A late ping lowers a bound, so the least one can be far too low.
+        long quartileNs = excessesNs.longStream().sorted().toArray()[excessesNs.size() / 4];
+        // The bounds vary, and each change of the verdict costs a report. So it falls only when all of them disagree.
+        boolean isChanged = quartileNs >= verdictNs + MIN_CHANGE_NS || greatestExcessNs <= verdictNs - MIN_CHANGE_NS;
         if (excessesNs.size() == VERDICT_SAMPLE_COUNT
                 && isChanged
                 && (verdictNs != 0 || leastExcessNs > 2 * noiseFloor.getLevelNs(nowNs))) {
-            verdictNs = leastExcessNs;
+            verdictNs = quartileNs;
         }
     }
 
