@@ -51,7 +51,9 @@ final class PinnedRegionLegs {
             }
         }
         BitSet avoidedLinks = new BitSet(0);
-        if (!usedLinks.isEmpty()) {
+        // A first leg, followed only by the prefix ID 0, is a whole path.
+        boolean staysInOneDomain = legIds.size() == 2 && legIds.get(1) == 0;
+        if (!usedLinks.isEmpty() || staysInOneDomain) {
             for (BoundaryLink link : context.topology().getInventory().getBoundaryLinksList()) {
                 int number = link.getNumber();
                 avoidedLinks.set(

@@ -23,10 +23,13 @@ record Restoration(PathRecord lostPath, @Nullable Path survivor, boolean accepts
         if (PinnedPaths.lacksPartner(update.flow)) {
             return new Restoration(path, update.survivor, true);
         }
-        update.pinnedLegIds = Stream.concat(
-                        Stream.of(path.getFirstLegId(), path.getRoute().getPrefixId()),
-                        path.getRoute().getLegIdsList().stream())
-                .toList();
+        // A path that a child has placed has one ID, which includes any prefix.
+        update.pinnedLegIds = Path.isChildVersion(update.flow, path.getVersion())
+                ? List.of(path.getFirstLegId())
+                : Stream.concat(
+                                Stream.of(path.getFirstLegId(), path.getRoute().getPrefixId()),
+                                path.getRoute().getLegIdsList().stream())
+                        .toList();
         return new Restoration(path, update.survivor, false);
     }
 
