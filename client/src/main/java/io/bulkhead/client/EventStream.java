@@ -28,11 +28,11 @@ public final class EventStream implements AutoCloseable {
     private final Thread thread = new Thread(this::followEvents, "bulkhead-events");
     private volatile @Nullable Call currentCall;
     private volatile boolean closed;
-    private long lastSequence;
+    private String lastEventId;
 
     EventStream(Gateways gateways, long afterSequence, FlowEventListener listener) {
         this.gateways = gateways;
-        this.lastSequence = afterSequence;
+        this.lastEventId = Long.toString(afterSequence);
         this.listener = listener;
         thread.setDaemon(true);
         thread.start();
@@ -67,7 +67,7 @@ public final class EventStream implements AutoCloseable {
     private void readEvents(OkHttpClient client, int index) throws IOException {
         Call call = client.newCall(gateways.createRequest(index, "/v1/events", Map.of())
                 .header("Accept", "text/event-stream")
-                .header("Last-Event-ID", Long.toString(lastSequence))
+                .header("Last-Event-ID", lastEventId)
                 .build());
         currentCall = call;
         if (closed) {
@@ -80,7 +80,7 @@ public final class EventStream implements AutoCloseable {
             EventSources.processResponse(response, new EventSourceListener() {
                 @Override
                 public void onEvent(EventSource source, @Nullable String id, @Nullable String type, String data) {
-                    dispatchEvent(type, data);
+                    dispatchEvent(id, type, data);
                 }
 
                 /** A broken connection is resumed. A failure to parse or handle an event would only recur. */
@@ -95,14 +95,15 @@ public final class EventStream implements AutoCloseable {
         }
     }
 
-    private void dispatchEvent(@Nullable String type, String data) {
+    private void dispatchEvent(@Nullable String id, @Nullable String type, String data) {
+        if (id != null) {
+            lastEventId = id;
+        }
         if ("reset".equals(type)) {
-            lastSequence = 0;
             listener.onReset();
         } else if ("flow".equals(type)) {
             try {
                 FlowEvent event = EVENT_READER.readValue(data);
-                lastSequence = event.sequence();
                 listener.onEvent(event);
             } catch (JsonProcessingException e) {
                 throw new UncheckedIOException(e);

@@ -83,6 +83,31 @@ class EventStreamTest extends GatewayTestBase {
         assertThat(resetCount).hasValue(1);
     }
 
+    /** The events take 10 MB, which exceeds the socket buffers. */
+    @Test
+    void resumesFirstCopyOnAnotherGatewayAfterPurgeOfEarlierDelete() throws Exception {
+        cluster.startGateway(Clock.systemUTC(), TIMEOUT);
+        List<String> ids = cluster.putFlows(50_001);
+        BulkheadClient client = cluster.createClient();
+        client.deleteFlow(ids.get(0));
+        cluster.parent.purgeDeletedFlows();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        streams.add(client.openEventStream(0, event -> {
+            events.add(event);
+            release.join();
+        }));
+        try {
+            events.take();
+            cluster.stopGateway(0);
+        } finally {
+            release.complete(null);
+        }
+
+        for (String id : ids.subList(2, ids.size())) {
+            assertThat(events.take().id()).isEqualTo(id);
+        }
+    }
+
     @Test
     void slowSubscriberSkipsToLatestEventsAndDelaysNoOther() throws Exception {
         List<String> ids = cluster.putFlows(5_000);

@@ -50,7 +50,22 @@ class ReadOverloadTest extends GatewayTestBase {
             pendingCount += line.contains("\"pending\"") ? 1 : 0;
             installedCount += line.contains("\"installed\"") ? 1 : 0;
         }
-        assertThat(pendingCount).isLessThan(40_000);
+        assertThat(pendingCount).isLessThan(8_000);
+    }
+
+    @Test
+    void resetsResumedFirstCopyAfterPurgeOfLaterDelete() throws Exception {
+        List<String> ids = cluster.putFlows(2);
+        assertThat(readField(sendRequest("/v1/events?after=0"), "id")).isEqualTo("1-2");
+        String header = "Last-Event-ID: 1-2\r\n";
+        assertThat(readField(sendRequest(openConnection(0), "/v1/events", header), "id"))
+                .isEqualTo("2");
+
+        cluster.createClient().deleteFlow(ids.get(0));
+        cluster.parent.purgeDeletedFlows();
+
+        assertThat(readField(sendRequest(openConnection(0), "/v1/events", header), "event"))
+                .isEqualTo("reset");
     }
 
     /** A page takes 13 MB. */
@@ -121,9 +136,22 @@ class ReadOverloadTest extends GatewayTestBase {
         return sendRequest(openConnection(0), path);
     }
 
+    private static String readField(BufferedReader stream, String name) {
+        String prefix = name + ": ";
+        return stream.lines()
+                .filter(line -> line.startsWith(prefix))
+                .findFirst()
+                .orElseThrow()
+                .substring(prefix.length());
+    }
+
     private static BufferedReader sendRequest(Socket socket, String path) throws IOException {
-        String head =
-                "GET " + path + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + ADMIN_TOKEN + "\r\n\r\n";
+        return sendRequest(socket, path, "");
+    }
+
+    private static BufferedReader sendRequest(Socket socket, String path, String headerLines) throws IOException {
+        String head = "GET " + path + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + ADMIN_TOKEN + "\r\n"
+                + headerLines + "\r\n";
         socket.getOutputStream().write(head.getBytes(UTF_8));
         return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
     }

@@ -9,6 +9,7 @@ import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.TokenRecord;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
@@ -92,6 +93,10 @@ public final class ApiRequest {
 
     public RequestObject parseObject(String... fieldNames) {
         return new RequestObject("body", parseBody(), fieldNames);
+    }
+
+    public HttpConnection getConnection() {
+        return context.request().connection();
     }
 
     public HttpServerResponse getResponse() {

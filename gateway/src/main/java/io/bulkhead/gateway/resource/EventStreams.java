@@ -13,10 +13,12 @@ import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
+import io.netty.channel.ChannelOption;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,11 +31,17 @@ import java.util.concurrent.CopyOnWriteArrayList;
  */
 public final class EventStreams implements FlowMirror.Listener {
     private static final int MAX_SUBSCRIBER_COUNT = 128;
-    private static final int EVENTS_PER_WRITE = 1_024;
+    private static final int EVENTS_PER_WRITE = 128;
     private static final int EVENT_BYTES = 240;
 
     /** Vert.x's {@code writeQueueFull} does not count the bytes of the writes that wait for the socket. */
     private static final int MAX_UNWRITTEN_BYTES = 256 << 10;
+
+    /**
+     * Linux reports a full socket as writable only once a third of its buffer is free. With the default of up to 4 MiB,
+     * a slow reader would count as blocked.
+     */
+    private static final int SEND_BUFFER_BYTES = 128 << 10;
 
     private static final long TICK_MS = 1_000;
     private static final int MAX_BLOCKED_TICK_COUNT = 30;
@@ -79,9 +87,9 @@ public final class EventStreams implements FlowMirror.Listener {
 
     private Future<?> streamEvents(ApiRequest request) {
         String lastEventId = request.findHeader("Last-Event-ID");
-        long requestedSequence = lastEventId != null
-                ? ApiRequest.parseLong("Last-Event-ID", lastEventId, 0, Long.MAX_VALUE)
-                : request.getLongParameter("after", 0, Long.MAX_VALUE, -1);
+        EventId afterId = lastEventId != null
+                ? EventId.parseText("Last-Event-ID", lastEventId)
+                : new EventId(request.getLongParameter("after", 0, Long.MAX_VALUE, -1), 0);
         return parent.awaitCurrentMirror()
                 .compose(unused -> request.checkRevocation())
                 .map(unused -> {
@@ -90,7 +98,7 @@ public final class EventStreams implements FlowMirror.Listener {
                                 429, "the gateway has " + MAX_SUBSCRIBER_COUNT + " event streams open");
                     }
                     if (!request.getResponse().closed()) {
-                        new Subscriber(request).start(requestedSequence);
+                        new Subscriber(request).start(afterId);
                     }
                     return null;
                 });
@@ -101,13 +109,14 @@ public final class EventStreams implements FlowMirror.Listener {
         subscribers.forEach(leaderlessTickCount > MAX_LEADERLESS_TICK_COUNT ? Subscriber::close : Subscriber::onTick);
     }
 
-    private static Buffer encodeEvents(List<FlowRecord> flows) {
+    private static Buffer encodeEvents(List<FlowRecord> flows, long resetSequence) {
         ByteArrayOutputStream output = new ByteArrayOutputStream(flows.size() * EVENT_BYTES);
         try (JsonGenerator json = Json.MAPPER.createGenerator(output).setRootValueSeparator(null)) {
             for (FlowRecord flow : flows) {
                 RefusalReason reason = FlowView.findReason(flow);
                 FlowHealth health = FlowHealths.computeHealth(flow);
-                json.writeRaw("id: " + flow.getSequence() + "\nevent: flow\ndata: ");
+                json.writeRaw(
+                        "id: " + new EventId(flow.getSequence(), resetSequence).formatText() + "\nevent: flow\ndata: ");
                 json.writeStartObject();
                 json.writeNumberField("sequence", flow.getSequence());
                 json.writeStringField("id", flow.getSpec().getId());
@@ -143,22 +152,26 @@ public final class EventStreams implements FlowMirror.Listener {
             this.response = request.getResponse();
         }
 
-        /** A negative {@code afterSequence} starts now. */
-        void start(long afterSequence) {
+        /** A negative {@code afterId.sequence} starts now. */
+        void start(EventId afterId) {
+            ((ConnectionBase) request.getConnection())
+                    .channel()
+                    .config()
+                    .setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
             subscribers.add(this);
             request.addEndHandler(() -> subscribers.remove(this));
             response.setChunked(true).putHeader("Content-Type", "text/event-stream");
-            if (afterSequence < 0) {
+            if (afterId.sequence() < 0) {
                 sequence = mirror.getSequence();
                 // An ID without data is no event, but lets the client resume if the stream ends before its first one.
                 response.write(": subscribed\nid: " + sequence + "\n\n");
-            } else if (mirror.canResume(afterSequence)) {
-                sequence = afterSequence;
+            } else if (mirror.canResume(Math.max(afterId.sequence(), afterId.resetSequence()))) {
+                sequence = afterId.sequence();
                 response.write(": subscribed\n\n");
             } else {
                 response.write("id: 0\nevent: reset\ndata: {}\n\n");
             }
-            resetSequence = sequence == 0 ? mirror.getSequence() : 0;
+            resetSequence = sequence == 0 ? mirror.getSequence() : afterId.resetSequence();
             sendEvents();
         }
 
@@ -169,7 +182,7 @@ public final class EventStreams implements FlowMirror.Listener {
                     return;
                 }
                 sequence = flows.get(flows.size() - 1).getSequence();
-                writeChunk(encodeEvents(flows));
+                writeChunk(encodeEvents(flows, resetSequence));
             }
         }
 
