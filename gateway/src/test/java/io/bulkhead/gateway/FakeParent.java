@@ -8,6 +8,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.DrainRevisions;
@@ -18,6 +19,7 @@ import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Leadership;
 import io.bulkhead.protocol.LinkStatus;
+import io.bulkhead.protocol.OperationCommand;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
 import io.bulkhead.protocol.Outcome;
@@ -182,6 +184,16 @@ final class FakeParent implements Environment, LeaderLog {
         sendFeed();
     }
 
+    /** Stores an acceptance without content for {@code caller}. */
+    synchronized void storeEmptyReply(Caller.Builder caller) {
+        access.executeRequest(
+                GatewayMessage.newBuilder()
+                        .setCommand(OperationCommand.getDefaultInstance())
+                        .setCaller(caller)
+                        .build(),
+                unused -> LeaderMessage.getDefaultInstance());
+    }
+
     private LeaderMessage executeRoutingRequest(GatewayMessage message) {
         LeaderMessage.Builder reply = LeaderMessage.newBuilder();
         switch (message.getBodyCase()) {
@@ -218,6 +230,10 @@ final class FakeParent implements Environment, LeaderLog {
         OperationReply.Builder reply = OperationReply.newBuilder();
         if (query.hasGetDrainRevisions()) {
             return reply.setDrainRevisions(drainRevisions).build();
+        }
+        if (query.hasGetReoptimization()) {
+            reply.getReoptimizationBuilder().setRemainingCount(flows.size());
+            return reply.build();
         }
         if (query.hasListDrains()) {
             return reply.setDrains(drains.createList()).build();

@@ -68,8 +68,31 @@ public final class ChangeSender {
     public Future<LeaderMessage> sendInteriorChange(
             ApiRequest request, GatewayMessage.Builder message, AuditItem auditItem) {
         Caller.Builder caller = createCaller(request).setAuditItem(auditItem);
-        caller.setRequestHash(request.computeKeyedHash(caller.getRequestHash()));
-        return sendMessage(message.setCaller(caller));
+        long requestHash = caller.getRequestHash();
+        return sendChildChange(
+                request, message, caller.setRequestHash(request.computeKeyedHash(requestHash)), requestHash);
+    }
+
+    /** As {@link #sendChange}, for a drain that a region applies. */
+    public Future<LeaderMessage> sendRegionChange(
+            ApiRequest request, GatewayMessage.Builder message, AuditItem auditItem) {
+        Caller.Builder caller = createCaller(request).setAuditItem(auditItem);
+        return sendChildChange(request, message, caller, caller.getRequestHash());
+    }
+
+    private Future<LeaderMessage> sendChildChange(
+            ApiRequest request, GatewayMessage.Builder message, Caller.Builder caller, long unkeyedHash) {
+        return parent.sendRequest(message.clone().setCaller(caller)).compose(reply -> {
+            if (reply.getOutcome().getCode() != Outcome.Code.IDEMPOTENCY_KEY_REUSED) {
+                return Future.succeededFuture(requireAcceptance(reply));
+            }
+            // Release 0.3.0 stored an attempt without a hash, and its success under a second key. If the key has
+            // such an attempt, the change goes under the second key, and so takes effect unless it already has.
+            Caller.Builder completion = request.createCaller(request.findHeader("Idempotency-Key") + "\n" + unkeyedHash)
+                    .setAuditItem(caller.getAuditItem());
+            return sendMessage(message.clone().setCaller(caller.clearRequestHash()))
+                    .compose(unused -> sendMessage(message.setCaller(completion.clearRequestHash())));
+        });
     }
 
     /** Sends a query, which changes nothing and is not audited, and fails if the parent rejects it. */

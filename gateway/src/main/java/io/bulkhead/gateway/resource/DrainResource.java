@@ -139,7 +139,7 @@ public final class DrainResource {
     private Future<?> setRegionDrain(ApiRequest request, RegionDrain drain, AuditItem auditItem) {
         OperationQuery.Builder check = OperationQuery.newBuilder().setCheckRegionDrain(drain);
         return sender.sendQuery(check)
-                .compose(unused -> sender.sendChange(
+                .compose(unused -> sender.sendRegionChange(
                         request,
                         GatewayMessage.newBuilder()
                                 .setCommand(OperationCommand.newBuilder().setSetRegionDrain(drain)),

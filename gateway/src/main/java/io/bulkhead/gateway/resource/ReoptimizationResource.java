@@ -59,8 +59,14 @@ public final class ReoptimizationResource {
                                 "flow.reoptimize",
                                 ids.size() == 1 ? ids.get(0) : "",
                                 ids.isEmpty() ? "all flows" : String.join(" ", ids)))
-                .map(reply -> reply.getOperationReply().getReoptimization())
-                .compose(progress -> request.sendJson(202, new Progress(progress, progress.getTerm())));
+                .compose(reply -> {
+                    ReoptimizationProgress stored = reply.getOperationReply().getReoptimization();
+                    // A reply that release 0.3.0 stored has no progress.
+                    return reply.hasOperationReply()
+                            ? Future.succeededFuture(new Progress(stored, stored.getTerm()))
+                            : fetchProgress();
+                })
+                .compose(progress -> request.sendJson(202, progress));
     }
 
     private static List<String> parseFlowIds(RequestObject body) {
@@ -77,8 +83,12 @@ public final class ReoptimizationResource {
     }
 
     private Future<?> getReoptimization(ApiRequest request) {
+        return fetchProgress().compose(progress -> request.sendJson(200, progress));
+    }
+
+    private Future<Progress> fetchProgress() {
         return sender.sendQuery(OperationQuery.newBuilder().setGetReoptimization(true))
                 .map(OperationReply::getReoptimization)
-                .compose(progress -> request.sendJson(200, new Progress(progress, parent.getTerm())));
+                .map(progress -> new Progress(progress, parent.getTerm()));
     }
 }
