@@ -411,6 +411,58 @@ class ConsoleIT extends GatewayTestBase {
     }
 
     @Test
+    void releasesNoLaterQuarantineWithTheSameReason() throws Exception {
+        cluster.parent.updateOverview(overview -> overview.getDomainsBuilder(1)
+                .setState(TrustState.QUARANTINED)
+                .addEvidenceBuilder()
+                .setKind("operator"));
+        signIn(ADMIN_TOKEN);
+        selectMapElement("domain:core");
+        clickButton("Release");
+        cluster.parent.updateOverview(
+                overview -> overview.getDomainsBuilder(1).getEvidenceBuilder(0).setObservedAtMs(100));
+
+        findElement("dialog .primary").click();
+
+        awaitText("dialog .error", "has changed");
+        assertThat(listValues("/v1/domains", "domains", "state")).contains("quarantined");
+    }
+
+    @Test
+    void returnsToFirstPageAfterDoubleClickOnPrevious() throws Exception {
+        List<String> ids = cluster.putFlows(150);
+        signIn(ADMIN_TOKEN);
+        awaitText("#flows", ids.get(0));
+        clickButton("Next");
+        awaitText("#flows", ids.get(100));
+
+        browser.executeScript("arguments[0].click(); arguments[0].click()", findElement("#previous-page"));
+        awaitText("#flows", ids.get(0));
+        clickButton("Next");
+        awaitText("#flows", ids.get(100));
+
+        clickButton("Previous");
+        awaitText("#flows", ids.get(0));
+    }
+
+    @Test
+    void withdrawsDetailsUntilLateResponseArrives() throws Exception {
+        List<String> ids = cluster.putFlows(1);
+        cluster.installFlows(ids);
+        selectFlow(ids.get(0));
+        awaitText("#details", "Forwarding\nyes");
+
+        browser.executeScript("""
+                const send = window.fetch;
+                const resumption = new Promise((resolve) => window.resumeRequests = resolve);
+                window.fetch = (path, options) => resumption.then(() => send(path, options));""");
+
+        awaitText("#details", "State\nunknown");
+        browser.executeScript("window.resumeRequests()");
+        awaitText("#details", "Forwarding\nyes");
+    }
+
+    @Test
     void explainsRequestsThatChangeNothing() throws Exception {
         String id = cluster.putFlows(1).get(0);
         cluster.parent.updateOverview(overview -> overview.addAlarmsBuilder().setKind("link_down"));

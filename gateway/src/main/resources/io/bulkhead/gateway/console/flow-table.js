@@ -52,6 +52,7 @@ export class FlowTable {
     const showPage = (cursors) => {
       this.#cursors = cursors;
       this.#hasRowsOfEarlierQuery = true;
+      this.#previousButton.disabled = cursors.length <= 1;
       this.#nextButton.disabled = true;
       onQueryChanged();
     };

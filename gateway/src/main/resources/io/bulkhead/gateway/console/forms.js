@@ -15,8 +15,16 @@ export function getDrainPath({ kind, id, domain }) {
   return `/v1/drains/${kind}/${encodeURIComponent(id)}${domain ? `?${new URLSearchParams({ domain })}` : ""}`;
 }
 
-/** Leaves out the times, which a region's report corrects by milliseconds. */
+/** Evidence whose time differs by no more is the same evidence. */
+const MAX_EVIDENCE_CORRECTION_MS = 5;
+
 const summarizeTrust = ({ state, evidence }) => JSON.stringify([state, evidence.map(({ kind, detail }) => [kind, detail])]);
+
+const hasSameTrust = (domain, shownDomain) =>
+  summarizeTrust(domain) === summarizeTrust(shownDomain) &&
+  domain.evidence.every(
+    (item, index) => Math.abs(item.observed_at_ms - shownDomain.evidence[index].observed_at_ms) <= MAX_EVIDENCE_CORRECTION_MS,
+  );
 
 /** Unlike the topology, this listing has the domains inside regions. */
 export const fetchDomain = async (id) => requireById((await getJson("/v1/domains")).domains, id);
@@ -108,7 +116,7 @@ export const FORMS = {
     hint: "Lifts the quarantine, and clears the domain's suspicion and evidence.",
     fields: [{ name: "domain", label: "Domain", readOnly: true }],
     async check({ domain, shownDomain }) {
-      if (summarizeTrust(await fetchDomain(domain)) !== summarizeTrust(shownDomain)) {
+      if (!hasSameTrust(await fetchDomain(domain), shownDomain)) {
         throw new Error("The domain has changed since it was shown. Cancel, and check it again.");
       }
     },

@@ -10,6 +10,7 @@ import { showAlarms, showCounts, UpdateProgress } from "./status.js";
 const STATUS_INTERVAL_MS = 300;
 const VIEW_INTERVAL_MS = 1000;
 const STALE_TIMEOUT_MS = 3000;
+const STALE_MESSAGE = "the gateway has not answered";
 
 class Console {
   #canOperate;
@@ -51,7 +52,7 @@ class Console {
   }
 
   async #runTask(view, task) {
-    const timer = setTimeout(() => this.#setError(view, "the gateway has not answered"), STALE_TIMEOUT_MS);
+    const timer = setTimeout(() => this.#setError(view, STALE_MESSAGE), STALE_TIMEOUT_MS);
     try {
       await task();
       this.#setError(view, null);
@@ -109,6 +110,12 @@ class Console {
         this.#showDetails(details);
       }
     };
+    // The response may still arrive, so its request does not count as shown.
+    const timer = setTimeout(() => {
+      if (selection && requestNumber > this.#shownMapRequest) {
+        this.#showDetails({ content: describeFailure(selection, new Error(STALE_MESSAGE)) });
+      }
+    }, STALE_TIMEOUT_MS);
     try {
       const topology = await getJson("/v1/topology");
       this.#map.showTopology(topology);
@@ -118,6 +125,8 @@ class Console {
         showDetails({ content: describeFailure(selection, failure) });
       }
       throw failure;
+    } finally {
+      clearTimeout(timer);
     }
   }
 
