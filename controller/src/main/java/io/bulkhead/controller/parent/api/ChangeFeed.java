@@ -23,6 +23,7 @@ public final class ChangeFeed {
 
     private static final class Cursor {
         long sequence;
+        long purgedSequence;
         boolean needsReset;
         boolean hasGaps;
 
@@ -70,7 +71,7 @@ public final class ChangeFeed {
         boolean hasMore = false;
         for (Map.Entry<Connection<LeaderMessage>, Cursor> entry : cursors.entrySet()) {
             Cursor cursor = entry.getValue();
-            if ((cursor.needsReset || cursor.sequence < sequence)
+            if ((cursor.needsReset || cursor.sequence < sequence || cursor.purgedSequence < purgedSequence)
                     && entry.getKey().isWritable()) {
                 entry.getKey()
                         .send(LeaderMessage.newBuilder()
@@ -96,6 +97,7 @@ public final class ChangeFeed {
         int fromIndex = isReset ? 0 : findIndexAfter(cursor.sequence);
         int toIndex = Math.min(records.size(), fromIndex + MAX_RECORDS_PER_MESSAGE);
         cursor.needsReset = false;
+        cursor.purgedSequence = purgedSequence;
         cursor.sequence =
                 toIndex == records.size() ? sequence : records.get(toIndex - 1).getSequence();
         FlowFeed.Builder feed = FlowFeed.newBuilder();

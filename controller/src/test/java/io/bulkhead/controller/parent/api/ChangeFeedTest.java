@@ -88,6 +88,20 @@ class ChangeFeedTest {
     }
 
     @Test
+    void purgeWithoutAnotherChangeIsSentOnce() {
+        feed.append(List.of(createRecord("a", 1, FlowState.DELETED)), 0);
+        feed.subscribe(subscriber, 0);
+        feed.sendChanges();
+
+        feed.append(List.of(), 1);
+        feed.sendChanges();
+        feed.sendChanges();
+
+        assertThat(subscriber.feeds).map(FlowFeed::getPurgedSequence).containsExactly(0L, 1L);
+        assertThat(subscriber.feeds).map(FlowFeed::getReset).containsExactly(true, false);
+    }
+
+    @Test
     void firstCopyHasNoRecordOfPurgedFlow() {
         feed.append(List.of(createRecord("purged", 1, FlowState.INSTALLED)), 0);
         feed.append(createRecords(2, 5_000), 0);
