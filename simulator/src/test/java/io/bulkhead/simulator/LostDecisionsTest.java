@@ -9,6 +9,7 @@ import io.bulkhead.controller.domain.DomainTable;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.GatewayMessage;
@@ -128,6 +129,28 @@ class LostDecisionsTest {
         scheduler.runFor(2 * SECOND_NS);
 
         assertThat(getStateOfB(simulation)).isEqualTo(TrustState.QUARANTINED);
+    }
+
+    /** Another onset or element key would replace an acknowledged alarm with a new one. */
+    @ParameterizedTest
+    @CsvSource({REGION + ", middle", "b=inner c=inner inner=outer d=outer, inner"})
+    void alarmOfAQuarantineSurvivesLostDisks(String regions, String groupIds) {
+        Simulation simulation = startSimulation(regions);
+        setBarred(simulation, "quarantine", true);
+        List<Alarm> expectedAlarms = listQuarantineAlarms(simulation);
+
+        loseDisks(simulation, groupIds, false);
+
+        assertThat(listQuarantineAlarms(simulation)).hasSize(1).isEqualTo(expectedAlarms);
+    }
+
+    private List<Alarm> listQuarantineAlarms(Simulation simulation) {
+        return sendRequest(simulation, GatewayMessage.newBuilder().setGetOverview(GetOverview.getDefaultInstance()))
+                .getOverview()
+                .getAlarmsList()
+                .stream()
+                .filter(alarm -> alarm.getKind().equals("domain_quarantined"))
+                .toList();
     }
 
     private Simulation startSimulation(String regions) {

@@ -78,7 +78,10 @@ public final class Quarantines {
         if (child == null) {
             decisions.issueDecision(Decision.newBuilder().setQuarantine(request));
         } else {
-            applyQuarantine(children.getChild(child.getNumber()), request, decisions::issueDecision);
+            applyQuarantine(
+                    children.getChild(child.getNumber()),
+                    Decision.newBuilder().setQuarantine(request).build(),
+                    decisions::issueDecision);
         }
     }
 
@@ -88,7 +91,7 @@ public final class Quarantines {
                 release.setRevision(decision.getRevision()).build());
         DomainEntry entry = topology.findDomain(decision.getQuarantine().getDomain());
         if (decision.hasQuarantine() && entry != null) {
-            applyQuarantine(children.getChild(entry.getNumber()), decision.getQuarantine(), releaseSender);
+            applyQuarantine(children.getChild(entry.getNumber()), decision, releaseSender);
         } else if (decision.hasReleasedRegion()) {
             // This region may have told its children lies, ignored them, or blamed them for its faults.
             for (Child child : children.getAll()) {
@@ -98,9 +101,9 @@ public final class Quarantines {
         }
     }
 
-    private void applyQuarantine(Child child, SetQuarantine request, Consumer<Decision.Builder> releaseSender) {
-        if (request.getQuarantined()) {
-            trust.quarantine(child.number, TrustRegistry.OPERATOR_EVIDENCE, request.getReason());
+    private void applyQuarantine(Child child, Decision decision, Consumer<Decision.Builder> releaseSender) {
+        if (decision.getQuarantine().getQuarantined()) {
+            trust.applyQuarantine(child.number, decision);
         } else {
             trust.release(child.number);
             resynchronizeChild(child, releaseSender);

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.Decision;
 import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.Evidence;
 import io.bulkhead.protocol.TrustRecord;
@@ -203,11 +204,24 @@ public final class TrustRegistry {
 
     /** Only for the domain's own authenticated misbehavior, or on an operator's word. */
     public void quarantine(int domain, String kind, String detail) {
+        quarantine(domain, kind, detail, environment.getWallTimeMs());
+    }
+
+    /** The time identifies the evidence, so it must not depend on when {@code decision} arrives. */
+    public void applyQuarantine(int domain, Decision decision) {
+        quarantine(
+                domain,
+                OPERATOR_EVIDENCE,
+                decision.getQuarantine().getReason(),
+                decision.getIssuedAtMs() == 0 ? environment.getWallTimeMs() : decision.getIssuedAtMs());
+    }
+
+    private void quarantine(int domain, String kind, String detail, long observedAtMs) {
         DomainTrustState state = states[domain];
         if (kind.equals(OPERATOR_EVIDENCE)) {
             state.evidence.values().removeIf(evidence -> isReplacedReason(evidence, detail));
         }
-        if (addEvidence(domain, kind, detail) || !state.isQuarantined) {
+        if (addEvidence(domain, kind, detail, observedAtMs) || !state.isQuarantined) {
             state.isQuarantined = true;
             write(domain);
         }
@@ -346,13 +360,17 @@ public final class TrustRegistry {
     }
 
     private boolean addEvidence(int domain, String kind, String detail) {
+        return addEvidence(domain, kind, detail, environment.getWallTimeMs());
+    }
+
+    private boolean addEvidence(int domain, String kind, String detail, long observedAtMs) {
         if (states[domain].evidence.containsKey(kind)) {
             return false;
         }
         Evidence evidence = Evidence.newBuilder()
                 .setKind(kind)
                 .setDetail(detail.substring(0, Math.min(detail.length(), MAX_DETAIL_LENGTH)))
-                .setObservedAtMs(environment.getWallTimeMs())
+                .setObservedAtMs(observedAtMs)
                 .build();
         states[domain].evidence.put(kind, evidence);
         LOG.warn("Evidence against domain {}: {}: {}", children.getChild(domain).id, kind, evidence.getDetail());
