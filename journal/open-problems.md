@@ -71,6 +71,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 ## Operations
 
+- A region's lost disks [raise an acknowledged quarantine alarm again](bug-quarantine-alarm-after-lost-disks.md).
 - Loss inside a domain is found slowly: about 1 minute at 10%, and 10 minutes at 1%.
 - Admission assumes the unit's heap for a child of which it has [no record](bug-limit-of-absent-child.md). The routes that enter a region can [exhaust its heap](bug-region-heap-entering-routes.md).
 - The API has no conditional release, so the [console](bug-console.md) can clear evidence that arrives during its request.
