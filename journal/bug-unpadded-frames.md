@@ -1,4 +1,4 @@
-# Unpadded frames can overload a link (partly fixed)
+# Unpadded frames can overload a link (open)
 
 **Found by** a model-made tester, on Open vSwitch.
 
@@ -13,14 +13,18 @@ has no minimum or overhead for each packet. Ethernet itself carries no such fram
 | A packet meter for each access port | A host could spend one flow's packets on another's links. |
 | A packet meter for each flow | Correct. An entry has only one meter, so it doubles the ingress entries and meters, and moves every flow's entry to another table during the upgrade. |
 
-**Fix.** The leader [reads the flows' meters](bug-metered-flow-shows-ok.md) every 2 s, and their counters give the average frame length. A flow whose unpadded frames exceed its reservation
-gets the rate for 42-byte frames. In the tester's case, the other flow's longest delay fell from 4.7 s, and growing, to 0.68 and 0.76 s in two runs.
+**Failed attempts.** [Open vSwitch cannot meter after a push](bug-meter-limits.md).
 
-**Failed attempts.** [Open vSwitch cannot meter after a push](bug-meter-limits.md). With the lower rate but the usual burst, the modification refilled the bucket, and the delay was 1.3 and 1.6 s.
+A second attempt was reverted. The [meters' counters](bug-metered-flow-shows-ok.md) gave the average frame length, and a flow whose unpadded frames exceeded its reservation in a 2 s reading
+got the rate for 42-byte frames and a burst of 20 ms, for 60 s. The other flow's longest delay fell from 4.7 s to 0.68 and 0.76 s (1.3 and 1.6 s with the usual burst, which the modification refilled).
+But a model-made tester showed on Open vSwitch that conforming flows then lost packets, even on an empty link. With 60-byte frames, none of these cases lost any.
 
-**Cost.** Such a flow's burst falls to 20 ms, so a flood in bunches of 100 ms passed only 42% of its bandwidth. A new leader restores the meter until its second reading.
+| Traffic | Packets lost | Cause |
+| --- | --- | --- |
+| A steady 87% of the bandwidth, in 46-byte frames | 310 of 11,822 | The lower rate is below the documented 87.9%. |
+| 75% in 50-byte frames, with a permitted burst every 6 s | 213 and 318 of 4,520 | The comparison ignored the burst, and the lower meter removed it. |
+| Large frames after 5 s of unpadded excess and a fivefold increase of the bandwidth | 44 of 90, and 48 of 96 | The small burst outlasted the increase. |
 
-**Still open.** The excess of up to 4.6% passes for up to 4.5 s. A hop's meter is never lowered, since that would drop the packets of the route's conforming flows, so a lying neighbour on a
-virtual link keeps its excess.
+The first case is inherent in any lower rate.
 
-**Tests.** `MeterChangeTest.floodOfUnpaddedFramesIsLimitedToReservationAfterOneReading`. `QueueAndMeterTest.floodOfUnpaddedFramesStaysWithinReservation` is expected to fail.
+**Tests.** `QueueAndMeterTest.floodOfUnpaddedFramesStaysWithinReservation` is expected to fail. `MeterChangeTest.unpaddedFramesWithinTheRateAreNotDropped` covers the first case.

@@ -32,10 +32,6 @@ public final class QueueModel {
 
     private static final long MIN_FRAME_BYTES = 60;
     private static final long LABELLED_FRAME_BYTES = MIN_FRAME_BYTES + 4;
-    private static final long LABEL_STACK_BYTES = 8;
-
-    /** An empty UDP datagram from a virtual interface, which does not pad it to {@link #MIN_FRAME_BYTES}. */
-    private static final long MIN_UNPADDED_FRAME_BYTES = 42;
 
     /** A meter counts a frame before the switch pushes its two labels, so a host gets 15/16 of 15/16 of a reservation. */
     private static final long HOST_SHARE_NUMERATOR = MIN_FRAME_BYTES * MIN_FRAME_BYTES;
@@ -83,23 +79,6 @@ public final class QueueModel {
     /** Returns what the host of a flow may send. OpenFlow has only whole kbit/s, and rounding down would drop its packets. */
     public static MeterLimit getFlowLimit(long bandwidthKbps) {
         return createFlowLimit(bandwidthKbps, MAX_EXTRA_BURST_KBIT);
-    }
-
-    /** Returns whether these frames are shorter than a flow's meter assumes, and with their labels exceed what it allows for. */
-    public static boolean isUnpaddedExcess(long flowRateKbps, long frameCount, long byteCount, long durationNs) {
-        double allowedKbit = flowRateKbps * getLabelFactor(MIN_FRAME_BYTES) * durationNs / 1e9;
-        return byteCount < MIN_FRAME_BYTES * frameCount
-                && (byteCount + LABEL_STACK_BYTES * frameCount) * Byte.SIZE / 1e3 > allowedKbit;
-    }
-
-    /** Returns the rate at which the shortest unpadded frames take as much of a link as padded ones do at {@code flowRateKbps}. */
-    public static long getUnpaddedRateKbps(long flowRateKbps) {
-        return (long)
-                Math.ceil(flowRateKbps * getLabelFactor(MIN_FRAME_BYTES) / getLabelFactor(MIN_UNPADDED_FRAME_BYTES));
-    }
-
-    private static double getLabelFactor(long frameBytes) {
-        return (double) (frameBytes + LABEL_STACK_BYTES) / frameBytes;
     }
 
     /** Returns the sum of the limits of unknown flows that reserve {@code reservedKbps} together, without their rounding. */

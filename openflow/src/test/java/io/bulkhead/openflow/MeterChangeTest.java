@@ -31,7 +31,6 @@ class MeterChangeTest {
     private static final long RESERVED_KBPS = 700;
     private static final long FRAME_KBIT = 8;
     private static final long STEP_MS = 100;
-    private static final long CLOCK_STEP_MS = 20;
     private static final long DURATION_S = 60;
     private static final LegStart START = new LegStart(NO_LABEL, DESTINATION.getNumber(), NO_LABEL, getPortTo(LAST));
 
@@ -60,35 +59,20 @@ class MeterChangeTest {
         assertThat(sendUntilMetered(isHop)).isGreaterThan(getLimit(isHop).burstKbit() - 2 * FRAME_KBIT);
     }
 
-    @ParameterizedTest
-    @CsvSource({"42,false", "42,true", "54,false"})
-    void floodOfUnpaddedFramesIsLimitedToReservationAfterOneReading(int frameBytes, boolean restartsCounters) {
-        if (restartsCounters) {
-            domain.switches.forEach(device -> device.getTables().enableMeterCounterRestarts());
-        }
+    @Test
+    void unpaddedFramesWithinTheRateAreNotDropped() {
         putRule(false, RESERVED_KBPS);
-        sendFlood(frameBytes, 3);
+        byte[] frame =
+                Arrays.copyOf(TestFrames.createUdpFrame(SOURCE.getIp(), MATCH.destinationIp(), MATCH.port()), 46);
+        long framesPerStep = getLimit(false).rateKbps() * STEP_MS / (8L * frame.length);
 
-        long labelledBits = sendFlood(frameBytes, 2 * DURATION_S) * (frameBytes + 8) * 8;
-        assertThat(labelledBits / (2 * DURATION_S)).isBetween(950 * RESERVED_KBPS, 1000 * RESERVED_KBPS);
-
-        sendFlood(60, DURATION_S + 5);
-        assertThat(sendFlood(60, 10) * 60 * 8 / 10).isGreaterThan(878 * RESERVED_KBPS);
-    }
-
-    /** Returns the number of the flow's frames that passed. */
-    private long sendFlood(int frameBytes, long durationS) {
-        byte[] frame = Arrays.copyOf(
-                TestFrames.createUdpFrame(SOURCE.getIp(), MATCH.destinationIp(), MATCH.port()), frameBytes);
-        long passedCount = 0;
-        for (long timeMs = 0; timeMs < durationS * 1000; timeMs += CLOCK_STEP_MS) {
-            domain.transmissionLog.clear();
-            while (!domain.sendFrame(FIRST, SOURCE.getSwitchPort(), frame).isEmpty()) {
-                passedCount++;
+        for (long timeMs = 0; timeMs < 10_000; timeMs += STEP_MS) {
+            for (long index = 0; index < framesPerStep; index++) {
+                assertThat(domain.sendFrame(FIRST, SOURCE.getSwitchPort(), frame))
+                        .isNotEmpty();
             }
-            advanceTime(CLOCK_STEP_MS);
+            advanceTime(STEP_MS);
         }
-        return passedCount;
     }
 
     @Test
@@ -204,8 +188,8 @@ class MeterChangeTest {
     }
 
     private void advanceTime(long durationMs) {
-        for (long timeMs = 0; timeMs < durationMs; timeMs += CLOCK_STEP_MS) {
-            domain.timeNs += CLOCK_STEP_MS * 1_000_000;
+        for (long timeMs = 0; timeMs < durationMs; timeMs += STEP_MS) {
+            domain.timeNs += STEP_MS * 1_000_000;
             if (domain.timeNs % (SwitchDriver.TICK_INTERVAL_MS * 1_000_000) == 0) {
                 replica.advanceTime(SwitchDriver.TICK_INTERVAL_MS);
             }

@@ -145,7 +145,7 @@ class QueueAndMeterTest {
         }
     }
 
-    /** A meter counts no padding, and is lowered only after its next reading. */
+    /** A meter counts no padding, and only a second meter for each flow could limit its packets. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void floodOfUnpaddedFramesStaysWithinReservation() {

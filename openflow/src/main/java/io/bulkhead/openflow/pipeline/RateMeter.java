@@ -6,12 +6,10 @@ import io.bulkhead.openflow.wire.MeterStatistics;
 import java.util.function.Consumer;
 
 /**
- * Chooses the limit that a switch has for the meter of one flow or hop. It differs from the desired limit in three cases.
+ * Chooses the limit that a switch has for the meter of one flow or hop. It differs from the desired limit in two cases.
  *
  * <p>A hop keeps its former burst for the drain time, because packets of a flow that has left it may still be queued. Its rate
  * falls at once, so the capacity is free.
- *
- * <p>A flow whose frames are so short that their labels exceed its reservation gets the rate for the shortest frames.
  *
  * <p>A switch may refill the bucket at each modification, as Open vSwitch does, and a sender could so exceed its rate for as long
  * as changes continue. So the meter's counters are read around each modification, and feed a bucket that is never refilled. If
@@ -29,9 +27,6 @@ final class RateMeter {
     /** A reroute modifies thousands of meters, most of them only a few times. */
     private static final int MAX_UNMEASURED_COUNT = 4;
 
-    /** Long enough for the lower rate to repay what passed before it, and the refills of both modifications. */
-    private static final long UNPADDED_RETENTION_MS = 60_000;
-
     private static final long NO_READING = -1;
 
     private final boolean isHop;
@@ -47,8 +42,6 @@ final class RateMeter {
 
     /** The largest burst that was replaced while a larger one was retained. It is retained next. */
     private long nextBurstKbit;
-
-    private long unpaddedUntilMs;
 
     private long lastByteCount;
     private long lastAgeNs = NO_READING;
@@ -121,10 +114,6 @@ final class RateMeter {
         maxExcessKbit = Math.max(maxExcessKbit, getMaxExcessKbit());
     }
 
-    void recordUnpaddedExcess(long nowMs) {
-        unpaddedUntilMs = nowMs + UNPADDED_RETENTION_MS;
-    }
-
     /** Returns whether the limit has changed. */
     boolean updateAppliedLimit(long nowMs) {
         if (nowMs >= retainedUntilMs) {
@@ -135,19 +124,13 @@ final class RateMeter {
         isThrottled &= excessKbit > 0 || nowMs - changedAtMs < MIN_PAUSE_MS;
         MeterLimit previous = applied;
         if (!isThrottled) {
-            applied = nowMs < unpaddedUntilMs
-                    ? createLoweredLimit(QueueModel.getUnpaddedRateKbps(desired.rateKbps()))
-                    : new MeterLimit(desired.rateKbps(), Math.max(desired.burstKbit(), retainedBurstKbit));
+            applied = new MeterLimit(desired.rateKbps(), Math.max(desired.burstKbit(), retainedBurstKbit));
         } else if (!isThrottleApplied || applied.rateKbps() > desired.rateKbps() * 3 / 4) {
-            applied = createLoweredLimit(Math.max(1, desired.rateKbps() / 2));
+            long rateKbps = Math.max(1, desired.rateKbps() / 2);
+            applied = new MeterLimit(rateKbps, QueueModel.MIN_BURST_KBIT + rateKbps * THROTTLED_BURST_MS / 1000);
         }
         isThrottleApplied = isThrottled;
         return !applied.equals(previous);
-    }
-
-    /** The burst is small, because the modification refills the bucket. */
-    private static MeterLimit createLoweredLimit(long rateKbps) {
-        return new MeterLimit(rateKbps, QueueModel.MIN_BURST_KBIT + rateKbps * THROTTLED_BURST_MS / 1000);
     }
 
     /** Returns whether a modification must be measured even during a reroute, and otherwise counts it. */

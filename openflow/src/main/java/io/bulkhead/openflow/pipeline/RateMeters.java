@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.bulkhead.model.MeterLimit;
-import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.RuleId.IngressId;
@@ -14,7 +13,6 @@ import io.bulkhead.openflow.wire.MeterStatistics;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -96,36 +94,22 @@ public final class RateMeters {
     }
 
     /**
-     * Evaluates a periodic reading of the flows' meters. The next {@link #advanceTime} lowers those whose labels need more room.
+     * Evaluates a periodic reading of the flows' meters.
      *
      * @param serialNumberLimit as in {@link DesiredTables#findCounter}
      * @param onDropped receives each flow whose meter has dropped packets since its previous reading
      */
     public void addIngressReadings(
             Long2ObjectMap<IngressUsage> totalsByMeterId, long serialNumberLimit, Consumer<FlowMatch> onDropped) {
-        for (Long2ObjectMap.Entry<Rule> entry : Long2ObjectMaps.fastIterable(rules.getCommitted())) {
-            Rule rule = entry.getValue();
+        for (Rule rule : rules.getCommitted().values()) {
             if (rule.id instanceof IngressId id && !rule.isStandby() && rule.state.serialNumber < serialNumberLimit) {
                 IngressUsage total = totalsByMeterId.getOrDefault(rule.state.meterId, rule.state.totalUsage);
                 IngressUsage usage = total.subtract(rule.state.totalUsage);
                 rule.state.totalUsage = total;
-                if (usage.durationNs() <= MAX_READING_INTERVAL_NS) {
-                    checkFrameLength(entry.getLongKey(), rule, usage);
-                    if (usage.droppedCount() > 0) {
-                        onDropped.accept(id.match());
-                    }
+                if (usage.durationNs() <= MAX_READING_INTERVAL_NS && usage.droppedCount() > 0) {
+                    onDropped.accept(id.match());
                 }
             }
-        }
-    }
-
-    /** The comparison with the applied rate keeps a meter low until its host has sent well below the reservation. */
-    private void checkFrameLength(long key, Rule rule, IngressUsage usage) {
-        MeterLimit limit =
-                rule.state.rateMeter == null ? getDesiredLimit(rule) : rule.state.rateMeter.getAppliedLimit();
-        if (QueueModel.isUnpaddedExcess(limit.rateKbps(), usage.packetCount(), usage.byteCount(), usage.durationNs())) {
-            getMeter(rule).recordUnpaddedExcess(timeMs);
-            transientKeys.add(key);
         }
     }
 
