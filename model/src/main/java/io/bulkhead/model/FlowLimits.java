@@ -9,6 +9,8 @@ public enum FlowLimits {
     PARENT(1024, 14),
     /** For the flows that start in the region. */
     REGION(256, 14),
+    /** For the routes that enter the region from another. They share the margin of its flows. */
+    REGION_ROUTES(256, 4),
     /** For the flows that start in the domain. */
     DOMAIN(128, 6),
     /** For the routes that enter the domain from another, dormant ones included. They share the margin of its flows. */

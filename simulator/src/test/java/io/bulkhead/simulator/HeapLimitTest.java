@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Domain a reports a heap that holds only a few flows. */
 class HeapLimitTest {
@@ -86,7 +86,6 @@ class HeapLimitTest {
 
     /** A region needs about 2 KiB for each route, and each destination has its own. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void routesBeyondTheHeapOfARegionAreNotInstalled() {
         ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1), REGION_IDS);
         reportHeap(fixture, "east", 2 << 10);
@@ -98,6 +97,73 @@ class HeapLimitTest {
         }
 
         assertThat(fixture.simulation.getOperator().findState(second.getId())).isNotEqualTo(FlowState.INSTALLED);
+    }
+
+    @Test
+    void fullRegionAdmitsFlowsThatShareARouteOrReplaceOne() {
+        ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1), REGION_IDS);
+        reportHeap(fixture, "east", 8 << 10);
+        List<FlowSpec> flows = List.of(createFlow(1, "a", "c"), createFlow(2, "a", "c"), createFlow(3, "a", "e"));
+        flows.forEach(flow -> fixture.putFlow(flow, 2_000));
+        assertThat(listFlows(fixture, flows, FlowState.INSTALLED)).isEqualTo(flows.subList(0, 2));
+        assertRefusedForHeap(fixture, flows.get(2));
+
+        flows.subList(0, 2).forEach(flow -> fixture.simulation.getOperator().deleteFlow(flow.getId()));
+        fixture.runForMs(8_000);
+
+        assertThat(fixture.deliversPacket(flows.get(2))).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "south"})
+    void flowAvoidsAFullTransitRegion(String fullId) {
+        ContainmentFixture fixture = new ContainmentFixture(
+                createDiamond(500, 1), Map.of("a", "west", "b", "north", "c", "south", "e", "east"));
+        reportHeap(fixture, fullId, 2 << 10);
+        FlowSpec flow = createFlow(1, "a", "e");
+
+        fixture.putFlow(flow, 1_000);
+
+        assertThat(fixture.deliversPacket(flow)).isTrue();
+        assertThat(fixture.simulation.cluster().getGroup(fullId).collectMetrics())
+                .containsEntry("bulkhead_region_inherited_routes", 0.0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, e", "true, e", "false, a", "true, a"})
+    void sourceGetsNoMoreFlowsThanTheHeapThatItReportsLater(boolean hasRegions, String destination) {
+        ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1), hasRegions ? REGION_IDS : Map.of());
+        fixture.simulation.cluster().getGroup("a").injectFault(Group.Fault.KILL, SECONDS.toNanos(15), true);
+        reportHeap(fixture, "a", HEAP_BYTES);
+        List<FlowSpec> flows = IntStream.rangeClosed(1, MAX_FLOW_COUNT + 2)
+                .mapToObj(port -> createFlow(port, "a", destination))
+                .toList();
+        flows.forEach(fixture.simulation.getOperator()::putFlow);
+        fixture.runForMs(25_000);
+
+        List<FlowSpec> installed = listFlows(fixture, flows, FlowState.INSTALLED);
+        assertThat(installed).hasSize(MAX_FLOW_COUNT);
+        assertThat(listFlows(fixture, flows, FlowState.REFUSED))
+                .hasSize(2)
+                .allSatisfy(flow -> assertRefusedForHeap(fixture, flow));
+        fixture.simulation.getOperator().deleteFlow(installed.get(0).getId());
+        fixture.runForMs(10_000);
+        assertThat(listFlows(fixture, flows, FlowState.INSTALLED)).hasSize(MAX_FLOW_COUNT);
+    }
+
+    private static List<FlowSpec> listFlows(ContainmentFixture fixture, List<FlowSpec> flows, FlowState state) {
+        return flows.stream()
+                .filter(flow -> fixture.simulation.getOperator().findState(flow.getId()) == state)
+                .toList();
+    }
+
+    private static void assertRefusedForHeap(ContainmentFixture fixture, FlowSpec flow) {
+        assertThat(fixture.simulation
+                        .getOperator()
+                        .findRecord(flow.getId())
+                        .getRefusal()
+                        .getDetail())
+                .contains("the heap of");
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
+import io.bulkhead.protocol.Alarm;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.softswitch.pipeline.SwitchTables;
@@ -161,6 +162,9 @@ class SwitchCapacityTest {
         List<FlowSpec> installed = flows.stream().filter(this::isInstalled).toList();
         assertThat(installed).hasSize(maxHopCount).allMatch(fixture::deliversPacket);
         flows.stream().filter(flow -> !isInstalled(flow)).forEach(flow -> assertRefused(flow, "e"));
+        assertThat(fixture.simulation.getOperator().findOverview().getAlarmsList())
+                .map(Alarm::getKind)
+                .contains("hop_limit_reached");
         FlowSpec sameRoute =
                 installed.get(0).toBuilder().setId("same-route").setPort(9).build();
         fixture.putFlow(sameRoute, 3_000);

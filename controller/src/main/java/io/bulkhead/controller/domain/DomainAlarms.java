@@ -32,6 +32,7 @@ final class DomainAlarms {
         INTERIOR_LINK_MISCABLED("interior links that join other ports than the inventory names"),
         INTERIOR_LINK_LOSSY("interior links that lose packets"),
         INTERIOR_LINK_SLOW("interior links whose latency exceeds the inventory's"),
+        HOP_LIMIT_REACHED("domains whose heap holds no further route"),
         ACCESS_PORT_DOWN("endpoints whose access port is down");
 
         final String summary;
@@ -57,6 +58,9 @@ final class DomainAlarms {
         elementHash = Hashing.sipHash24(~secret, secret);
         addSwitchAlarms(context);
         addLinkAlarms(context);
+        if (!context.switchResources.hasHeapForHops(1)) {
+            addAlarm(Kind.HOP_LIMIT_REACHED, context.interior.inventory.getId(), "its heap holds no further route");
+        }
         if (network.hasDownEndpoints()) {
             for (AccessPort endpoint : context.interior.inventory.getEndpointsList()) {
                 if (network.isEndpointDown(endpoint.getNumber())) {

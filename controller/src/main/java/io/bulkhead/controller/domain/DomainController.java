@@ -229,6 +229,7 @@ public final class DomainController implements Controller {
         collector.accept("bulkhead_domain_meters", (double) (hops.getHopCount() + flows.countMeters()));
         collector.accept("bulkhead_domain_routes", context.routes.getRouteCount());
         collector.accept("bulkhead_domain_hops", hops.getHopCount());
+        collector.accept("bulkhead_domain_dormant_hops", context.switchResources.getHopCount() - hops.getHopCount());
         collector.accept("bulkhead_domain_holds", context.holds.getHoldCount());
         collector.accept("bulkhead_domain_reserved_kbps", (double) context.interior.getReservedKbps());
         collector.accept("bulkhead_domain_batches_in_flight", context.pipeline.getInFlightCount());

@@ -91,6 +91,11 @@ final class SwitchResources {
         return capacities.isEmpty() && hasHeapForHops(PLAN_HEADROOM_COUNT);
     }
 
+    /** Includes the dormant hops of contingency plans. */
+    int getHopCount() {
+        return hopCount;
+    }
+
     void changeHopCount(int change) {
         hopCount += change;
     }

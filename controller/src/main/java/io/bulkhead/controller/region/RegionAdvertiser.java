@@ -74,6 +74,8 @@ final class RegionAdvertiser {
         Basis present = getBasis(nowNs);
         if (!present.equals(basis) && costLimit.tryAcquire(nowNs)) {
             addCosts(present);
+            // A new child's flow limit must not arrive after the costs that make the parent install its flows.
+            addMembers(overviews.buildOverview());
         }
         if (nowNs - alarmsCheckedNs >= ALARM_INTERVAL_NS) {
             addAlarms(nowNs);

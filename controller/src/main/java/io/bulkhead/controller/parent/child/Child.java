@@ -131,9 +131,17 @@ public final class Child {
 
     /** Returns how many flows may start in the child, by the heap that its last Hello named. */
     public int getMaxFlowCount() {
-        return isRegion
-                ? FlowLimits.REGION.computeMaxFlowCount(maxHeapBytes == 0 ? DEFAULT_REGION_HEAP_BYTES : maxHeapBytes)
-                : FlowLimits.DOMAIN.computeMaxFlowCount(maxHeapBytes == 0 ? DEFAULT_DOMAIN_HEAP_BYTES : maxHeapBytes);
+        return (isRegion ? FlowLimits.REGION : FlowLimits.DOMAIN).computeMaxFlowCount(getHeapBytes());
+    }
+
+    /** Only for a region: returns how many routes may enter it. */
+    public int getMaxRouteCount() {
+        return FlowLimits.REGION_ROUTES.computeMaxFlowCount(getHeapBytes());
+    }
+
+    private long getHeapBytes() {
+        long defaultBytes = isRegion ? DEFAULT_REGION_HEAP_BYTES : DEFAULT_DOMAIN_HEAP_BYTES;
+        return maxHeapBytes == 0 ? defaultBytes : maxHeapBytes;
     }
 
     public void setMaxHeapBytes(long maxHeapBytes) {

@@ -130,6 +130,10 @@ final class Avoidance {
         }
     }
 
+    void excludeDomain(int domain) {
+        excludedDomains.set(domain);
+    }
+
     boolean isLastResort(int domain) {
         return lastResorts.get(domain);
     }

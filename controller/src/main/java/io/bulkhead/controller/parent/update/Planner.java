@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
@@ -32,6 +33,7 @@ final class Planner implements Negotiator.Listener<Update> {
     private final Installer installer;
     private final Refusals refusals;
     private final Negotiator<Update> negotiator;
+    private final RegionRouteLimits routeLimits;
 
     Planner(EngineContext context, ActiveUpdates updates, Installer installer, Refusals refusals) {
         this.context = context;
@@ -40,6 +42,11 @@ final class Planner implements Negotiator.Listener<Update> {
         this.refusals = refusals;
         trust = context.parent.trust();
         negotiator = new Negotiator<>(context.parent, context.parent.ledger(), this);
+        routeLimits = new RegionRouteLimits(context);
+        if (context.parent.topology().hasRegions()) {
+            context.parent.routes().addListener(routeLimits);
+            context.parent.flows().addChangeListener(routeLimits::onFlowChanged);
+        }
     }
 
     /** Starts updates for the most urgent flows, and returns whether more could start. */
@@ -52,7 +59,7 @@ final class Planner implements Negotiator.Listener<Update> {
             if (flow == null) {
                 return false;
             }
-            if (refusals.admitEndpoints(flow, nowNs)) {
+            if (refusals.admitEndpoints(flow, nowNs) && refusals.admitToSource(flow, nowNs)) {
                 beginNegotiation(updates.beginUpdate(flow, nowNs));
             }
         }
@@ -185,12 +192,20 @@ final class Planner implements Negotiator.Listener<Update> {
             refusals.escalateUpdate(update, nowNs);
         } else if (step instanceof Step.Refused refused) {
             context.timeline.recordPhase(update.flow, RerouteTimeline.Phase.REFUSED, nowNs);
-            widenOrRefuse(update, refused, nowNs);
+            widenOrRefuse(
+                    update,
+                    update.fullRegion == null
+                            ? refused
+                            : routeLimits.refuseFlow(update.flow, update.fullRegion, refused.shortage()),
+                    nowNs);
         }
     }
 
     private void applyAgreement(Update update, Step.Agreed agreed, long nowNs) {
         Move move = FlowTask.of(update.flow).findMove();
+        Child fullRegion = context.parent.topology().hasRegions() && !update.isDryRun
+                ? routeLimits.findFullRegion(update.flow, agreed)
+                : null;
         if (update.restoration != null && !update.restoration.acceptsPaths(agreed.newPaths())) {
             restoreNextPath(update);
         } else if (update.isDryRun) {
@@ -207,6 +222,8 @@ final class Planner implements Negotiator.Listener<Update> {
             beginNegotiation(update);
         } else if (hasExcludedTransit(update)) {
             updates.restartUpdate(update, nowNs);
+        } else if (fullRegion != null) {
+            avoidFullRegion(update, fullRegion, nowNs);
         } else if (repeatsImpairedPath(update.flow, agreed)) {
             updates.cancelUpdate(update);
             context.retries.awaitChange(update.flow, Shortage.NONE, update.seenVersion, update.retry, nowNs);
@@ -215,6 +232,17 @@ final class Planner implements Negotiator.Listener<Update> {
             installer.prepareUpdate(update, agreed, nowNs);
         } else {
             updates.cancelUpdate(update);
+        }
+    }
+
+    private void avoidFullRegion(Update update, Child region, long nowNs) {
+        update.fullRegion = region;
+        if (update.flow.hasEndpointIn(region.number)
+                || update.avoidance.getAvoidedDomains().get(region.number)) {
+            widenOrRefuse(update, routeLimits.refuseFlow(update.flow, region, Shortage.NONE), nowNs);
+        } else {
+            update.avoidance.excludeDomain(region.number);
+            beginNegotiation(update);
         }
     }
 

@@ -199,6 +199,9 @@ final class Reconciler {
         boolean needsDelegation =
                 flow.isDelegated() && !flow.isAwaitingIngress() && flow.getOfferedRevision() != flow.getRevision();
         if (needsDelegation && context.children.getSource(flow).getSession() != null) {
+            if (!refusals.admitToSource(flow, nowNs)) {
+                return;
+            }
             committer.delegateFlow(flow);
         }
         waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);

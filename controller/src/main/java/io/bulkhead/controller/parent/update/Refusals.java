@@ -18,6 +18,7 @@ final class Refusals {
     private static final long FAILOVER_POLL_NS = 40 * Timing.MS;
     private static final int MIN_OVERDUE_UPDATE_COUNT = 6;
     private static final int MAX_PENDING_DEADLINE_COUNT = 8;
+    private static final long FLOW_LIMIT_POLL_NS = 5_000 * Timing.MS;
     private static final long RESTORATION_POLL_NS = 1_000 * Timing.MS;
 
     private static final Refusal PINNED_REFUSAL = Refusal.newBuilder()
@@ -30,12 +31,29 @@ final class Refusals {
     private final Children children;
     private final ActiveUpdates updates;
     private final RetryQueue retries;
+    private final SourceFlowLimits sourceLimits;
 
     Refusals(EngineContext context, ActiveUpdates updates) {
         this.context = context;
         this.updates = updates;
         children = context.children;
         retries = context.retries;
+        sourceLimits = new SourceFlowLimits(context);
+    }
+
+    /** Returns whether the heap of the flow's source holds it. If not, the flow is refused. */
+    boolean admitToSource(Flow flow, long nowNs) {
+        String fullId = sourceLimits.tryAdmitFlow(flow, nowNs);
+        if (fullId != null) {
+            recordRefusal(
+                    flow,
+                    Refusal.newBuilder()
+                            .setReason(RefusalReason.NO_CAPACITY)
+                            .setDetail("the heap of " + fullId + " holds no further flow")
+                            .build());
+            retries.postpone(flow, nowNs + FLOW_LIMIT_POLL_NS);
+        }
+        return fullId == null;
     }
 
     /** Returns whether the domains of both endpoints are available. If not, the flow waits or is refused. */

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
 import com.google.common.base.Preconditions;
+import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.NetworkChanges;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
@@ -65,6 +66,10 @@ final class Update extends Attempt {
 
     /** It is the first update since a contingency plan refused the flow. */
     final boolean checksPlannedRefusal;
+
+    /** A region that had no room for the route of an earlier agreement. */
+    @Nullable
+    Child fullRegion;
 
     /** Seeks one path for a disconnected flow that has no diverse pair. */
     boolean isSinglePath;
