@@ -33,6 +33,23 @@ class FlowHistoryTest {
     }
 
     @Test
+    void adoptedPathGetsItsLatency() {
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        Group parent = fixture.cluster.getGroup("parent");
+        parent.saveBackup();
+        fixture.putFlow(flow.toBuilder().setPriority(7), 5_000);
+
+        parent.restoreBackup(1_000 * ChainFixture.MS);
+        fixture.runForMs(15_000);
+
+        assertThat(readHistory(flow).getEntriesList())
+                .flatMap(FlowHistory.Entry::getPathsList)
+                .map(FlowHistory.Path::getLatencyUs)
+                .hasSizeGreaterThan(1)
+                .doesNotContain(0);
+    }
+
+    @Test
     void localPathKeepsItsDomainWhenTheSourceChanges() {
         FlowSpec flow = fixture.putFlow(fixture.createFlow("b", "b"), 1_000);
         fixture.putFlow(fixture.createFlow("e", "e").setId(flow.getId()), 1_000);

@@ -15,6 +15,7 @@ import io.bulkhead.protocol.GetAlarms;
 import io.bulkhead.protocol.GetOverview;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.LinkStatus;
+import io.bulkhead.protocol.MemberStatus;
 import io.bulkhead.protocol.Overview;
 import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.simulator.OperationsClient.Target;
@@ -46,6 +47,26 @@ class OverviewTest {
         assertThat(overview.getDomainsList())
                 .filteredOn(DomainStatus::getDrained)
                 .hasSize(1);
+    }
+
+    @Test
+    void marksDrainedDomainOfARegion() {
+        simulation = new ContainmentFixture(
+                        ContainmentFixture.createDiamond(500, 1),
+                        Map.of("a", "west", "b", "west", "c", "east", "e", "east"))
+                .simulation;
+        OperationsClient client = new OperationsClient(simulation);
+        Target target = new Target(Element.Kind.DOMAIN, "b", null);
+
+        client.setDrain(target, true);
+        assertThat(getOverview().getMembersList())
+                .filteredOn(member -> member.getStatus().getDrained())
+                .map(MemberStatus::getId)
+                .containsExactly("b");
+
+        client.setDrain(target, false);
+        assertThat(getOverview().getMembersList())
+                .noneMatch(member -> member.getStatus().getDrained());
     }
 
     @Test

@@ -17,13 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@code Topology} schema: the parent's inventory, joined with the state of each element. */
 record TopologyView(List<Domain> domains, List<Link> boundaryLinks) {
-    /** {@code drained} is null for a domain in a region. */
     record Domain(
             String id,
             String kind,
             @Nullable String region,
             TrustState state,
-            @Nullable Boolean drained,
+            boolean drained,
             List<Evidence> evidence) {}
 
     record Evidence(String kind, String detail, long observedAtMs) {}
@@ -91,7 +90,7 @@ record TopologyView(List<Domain> domains, List<Link> boundaryLinks) {
         List<Evidence> evidence = status.getEvidenceList().stream()
                 .map(item -> new Evidence(item.getKind(), item.getDetail(), item.getObservedAtMs()))
                 .toList();
-        return new Domain(id, kind, region, status.getState(), region == null ? status.getDrained() : null, evidence);
+        return new Domain(id, kind, region, status.getState(), status.getDrained(), evidence);
     }
 
     private static Link describeLink(BoundaryLink link, LinkStatus status, InventoryIndex index) {

@@ -124,11 +124,28 @@ final class FlowHistories {
         if (!change.hasEntry()) {
             return FlowHistory.getDefaultInstance();
         }
-        List<FlowHistory.Entry> entries = history.getEntriesList();
+        List<FlowHistory.Entry> entries =
+                Lists.transform(history.getEntriesList(), entry -> addLatencies(entry, change.getEntry()));
         return FlowHistory.newBuilder()
                 .addAllEntries(entries.subList(Math.max(0, entries.size() + 1 - MAX_ENTRY_COUNT), entries.size()))
                 .addEntries(change.getEntry())
                 .build();
+    }
+
+    /** A path that was adopted after a loss of state has no latency until its inspection, which adds {@code later}. */
+    private static FlowHistory.Entry addLatencies(FlowHistory.Entry entry, FlowHistory.Entry later) {
+        FlowHistory.Entry result = entry;
+        for (int index = 0; index < Math.min(entry.getPathsCount(), later.getPathsCount()); index++) {
+            FlowHistory.Path path = entry.getPaths(index);
+            if (path.getLatencyUs() == 0
+                    && entry.getRevision() == later.getRevision()
+                    && path.getLinksList().equals(later.getPaths(index).getLinksList())) {
+                result = result.toBuilder()
+                        .setPaths(index, later.getPaths(index))
+                        .build();
+            }
+        }
+        return result;
     }
 
     private static FlowHistory.Entry.Builder createEntry(FlowRecord flow, int sourceDomain) {

@@ -111,6 +111,7 @@ public final class OverviewBuilder {
                     .setId(id)
                     .setRegion(child.id)
                     .getStatusBuilder()
+                    .setDrained(decisions.isMemberDrained(child.id, id))
                     .setState(TrustState.UNREACHABLE);
             if (status != null && status.getState() != TrustState.UNRECOGNIZED) {
                 checked.setState(status.getState()).setDecisionRevision(status.getDecisionRevision());

@@ -211,6 +211,19 @@ public final class DecisionLog {
                 .build()));
     }
 
+    public boolean isMemberDrained(String regionId, String domainId) {
+        Decision.Builder subject = Decision.newBuilder();
+        subject.getRegionDrainBuilder()
+                .setRegion(regionId)
+                .getChangeBuilder()
+                .getDrainBuilder()
+                .getElementBuilder()
+                .setKind(Element.Kind.DOMAIN)
+                .setId(domainId);
+        Decision decision = decisions.get(computeKey(subject.build()));
+        return decision != null && decision.getRegionDrain().getChange().getDrained();
+    }
+
     public DrainRevisions getDrainRevisions() {
         Map<String, Long> revisions = new TreeMap<>();
         decisions.values().stream()

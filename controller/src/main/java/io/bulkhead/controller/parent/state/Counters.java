@@ -91,6 +91,11 @@ public final class Counters {
         return wallTimeMs * MAX_KEYS_PER_MS;
     }
 
+    /** Is also true after a restore. */
+    public boolean hasIssuedRouteLabel() {
+        return values.getRouteLabel() != 0;
+    }
+
     int getLabelCount() {
         return maxLabel + 1 - minLabel;
     }
