@@ -38,5 +38,4 @@ data in an old generation of 384 MiB; that is computed, not run.
 
 ## Still open
 
-- Only its domains' limits bound the routes that a region inherits.
 - No run has reached the flow limit with plans.

@@ -16,5 +16,9 @@ once a second after a burst of eight, and only for its own domains and endpoints
 
 **Tests.** `HeapLimitTest.newLeaderKeepsTheLimitOfAnAbsentChild` and `raisedHeapReplacesTheStoredLimit`.
 
-**Limit.** A group has no record of a child that has not connected since the upgrade, or since the group's disks were empty, and assumes
-the unit's heap. After a restore it uses the backup's record.
+## A child without a record
+
+The API cannot know the heap of a child that has never connected, or that returns with a smaller one, so it can still accept too many flows.
+`SourceFlowLimits` now installs only as many as the reported heap holds. The others are refused as `no_capacity`, and tried again every 5 to 8 s.
+
+**Test.** `HeapLimitTest.sourceGetsNoMoreFlowsThanTheHeapThatItReportsLater`. In one run on real processes, a domain that returned with 80 MiB took 6,602 of 45,000 flows, and stayed up.

@@ -12,7 +12,10 @@ reductions of hops to the end of its warm-up, as regions did, and then spares th
 
 **Rejected.** Stopping at any rejection, which would let one liar block every other domain.
 
-**Not fixable.** If every child has lost state too, nothing distinguishes the network from a new deployment on switches with old rules, which must be cleaned.
+**Every group with empty disks.** A child that has adopted rules, none of which the top group's log can have sent, now waits for a restore too. Its word blocks only itself.
+A new deployment on switches with an earlier one's rules looks the same, so it now needs the restore of an empty backup.
+
+**Limit.** If every group returns with old disks of a network that had flows, no child has a later position, and the later flows are removed as by a restore.
 
 **Cost.** After a new generation, a child that has lost state connects a second time. With only two children, a lying one can keep the other waiting in that case until a restore.
 
