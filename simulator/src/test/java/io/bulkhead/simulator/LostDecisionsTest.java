@@ -29,7 +29,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operators' decisions about domain b, the shortest way from a to e, outlast the disks of the groups that apply them. */
 class LostDecisionsTest {
@@ -134,7 +133,6 @@ class LostDecisionsTest {
 
     /** Another onset or element key would replace an acknowledged alarm with a new one. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void alarmOfAQuarantineSurvivesLostDisks() {
         Simulation simulation = startSimulation(REGION);
         setBarred(simulation, "quarantine", true);

@@ -19,6 +19,7 @@ import io.bulkhead.routing.DomainCosts;
 import io.bulkhead.routing.RegionAdvertisement;
 import io.bulkhead.routing.TopologyView;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -48,6 +49,7 @@ final class RegionAdvertiser {
     private @Nullable ChildAlarms reportedAlarms;
     private @Nullable MemberStatuses reportedMembers;
 
+    private List<Integer> advertisedFlowLimits = List.of();
     private long alarmsCheckedNs;
 
     RegionAdvertiser(RegionContext context, OverviewBuilder overviews, UpwardReport report) {
@@ -75,7 +77,13 @@ final class RegionAdvertiser {
         if (!present.equals(basis) && costLimit.tryAcquire(nowNs)) {
             addCosts(present);
             // A new child's flow limit must not arrive after the costs that make the parent install its flows.
-            addMembers(overviews.buildOverview());
+            List<Integer> limits = context.children().getAll().stream()
+                    .map(Child::getMaxFlowCount)
+                    .toList();
+            if (!limits.equals(advertisedFlowLimits)) {
+                advertisedFlowLimits = limits;
+                addMembers(overviews.buildOverview());
+            }
         }
         if (nowNs - alarmsCheckedNs >= ALARM_INTERVAL_NS) {
             addAlarms(nowNs);

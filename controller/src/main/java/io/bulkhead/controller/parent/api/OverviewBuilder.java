@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Describes the domains, boundary links and present alarms for operators. */
 public final class OverviewBuilder {
@@ -67,6 +68,7 @@ public final class OverviewBuilder {
                     .setDecisionRevision(decision == null ? 0 : decision.getRevision())
                     .setDrained(drainedDomains.get(child.number)));
             addDomainAlarms(alarms, child, status);
+            retainQuarantineAlarms(alarms, child);
             addMembers(overview, child);
         }
         for (BoundaryLink link : topology.getInventory().getBoundaryLinksList()) {
@@ -99,6 +101,23 @@ public final class OverviewBuilder {
                         List.of()));
         alarmsByKey = alarms;
         return overview.addAllAlarms(alarms.values());
+    }
+
+    /** A region that has lost its disks omits the alarm of a quarantine until it has that decision again. */
+    private void retainQuarantineAlarms(Map<String, Alarm> alarms, Child child) {
+        for (String id : topology.getDomain(child.number).getMemberDomainsList()) {
+            Decision decision = decisions.findQuarantine(id);
+            Predicate<String> isQuarantineKey =
+                    key -> key.startsWith("domain_quarantined " + child.id + "/") && key.endsWith("/" + id);
+            if (decision != null
+                    && decision.getQuarantine().getQuarantined()
+                    && alarms.keySet().stream().noneMatch(isQuarantineKey)) {
+                alarmsByKey.entrySet().stream()
+                        .filter(entry -> isQuarantineKey.test(entry.getKey()))
+                        .findFirst()
+                        .ifPresent(entry -> alarms.put(entry.getKey(), entry.getValue()));
+            }
+        }
     }
 
     /** Lists each domain of a region once, with the region's word for its state. */
