@@ -45,7 +45,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
   its loss, and the top group then replaced a healthy path. See [Lost state](lost-state.md).
 - Five seeds with lost disks ended with an overbooked link or an excess reservation, and no longer replay. [One cause](bug-overbooked-link-after-recovery.md) of that symptom is fixed. In another seed, a flow that delivered nothing
   stayed for 30 s on a region's child with `session_flap`.
-- If the top group and every child lose their state together, [nothing shows the loss](bug-unnoticed-parent-loss.md).
+- If the top group and every child return with old disks together, [nothing shows the loss](bug-unnoticed-parent-loss.md).
 
 ## Lost packets
 
@@ -71,9 +71,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 ## Operations
 
-- A region's lost disks [raise an acknowledged quarantine alarm again](bug-quarantine-alarm-after-lost-disks.md).
 - Loss inside a domain is found slowly: about 1 minute at 10%, and 10 minutes at 1%.
-- Admission assumes the unit's heap for a child of which it has [no record](bug-limit-of-absent-child.md). The routes that enter a region can [exhaust its heap](bug-region-heap-entering-routes.md).
 - The API has no conditional release, so the [console](bug-console.md) can clear evidence that arrives during its request.
 - A group waits if [the peer that recorded a stop](bug-stop-record-lost.md) crashes, and a lying parent replica can [keep a restarted one from recovering](bug-liar-blocks-recovery.md).
 - Losing the directories of the parent, of every gateway and of every child revives the tokens that were revoked after the backup.

@@ -803,7 +803,7 @@ components:
         kind: {type: string}
         region: {type: string, description: Set on a domain in a region. The region itself has the kind `region`.}
         state: {type: string, enum: [healthy, suspect, quarantined, unreachable]}
-        drained: {type: boolean, nullable: true, description: Null for a domain in a region; see `/v1/drains`.}
+        drained: {type: boolean, description: The domain itself has a drain.}
         evidence: {type: array, items: {$ref: "#/components/schemas/Evidence"}}
 
     Evidence:
