@@ -978,7 +978,7 @@ components:
         blocked_flows: {type: array, items: {$ref: "#/components/schemas/BlockedFlow"}}
         unconfirmed_domains:
           type: array
-          description: Domains that have not confirmed the drain of a shared SRLG.
+          description: Domains that have not confirmed the drain of a shared SRLG, or that may have an untraced path on the element after a loss of state.
           items: {type: string}
 
     BlockedFlow:
