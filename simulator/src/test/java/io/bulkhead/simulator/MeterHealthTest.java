@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each host sends 51.2 kbit/s, which is within its flow's bandwidth, but needs 59 kbit/s with the room for labels. */
 class MeterHealthTest {
@@ -64,6 +65,56 @@ class MeterHealthTest {
 
         assertThat(getCause(fixture, ended)).isEqualTo(Cause.NONE);
         assertThat(getCause(fixture, continuing)).isEqualTo(Cause.METER_EXCEEDED);
+    }
+
+    /** The time of a drop is only in the leader's memory. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void failoverHidesNoMeterDrops() {
+        ChainFixture fixture = new ChainFixture(CHAIN);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 65_000);
+        sendExcessBurst(fixture, flow);
+        fixture.runForMs(7_000);
+
+        fixture.cluster.getGroup("a").injectFault(Group.Fault.KILL, 1_000 * ChainFixture.MS, true);
+        fixture.runForMs(12_000);
+
+        assertThat(getCause(fixture, flow)).isEqualTo(Cause.METER_EXCEEDED);
+    }
+
+    @Test
+    void newFlowInheritsNoDropsOfADeletedFlowWithItsMatch() {
+        ChainFixture fixture = new ChainFixture(CHAIN);
+        FlowSpec deleted = fixture.putFlow(fixture.createFlow("a", "e"), 3_000);
+        sendExcessBurst(fixture, deleted);
+        fixture.runForMs(7_000);
+        assertThat(getCause(fixture, deleted)).isEqualTo(Cause.METER_EXCEEDED);
+        fixture.deleteFlow(deleted, 8_000);
+
+        FlowSpec added = fixture.putFlow(deleted.toBuilder().setId("added"), 12_000);
+
+        assertThat(fixture.isForwarding(added)).isTrue();
+        assertThat(getCause(fixture, added)).isEqualTo(Cause.NONE);
+    }
+
+    @Test
+    void rateChangeHidesNoMeterDrops() {
+        ChainFixture fixture = new ChainFixture(CHAIN);
+        fixture.fabric.getSwitches().forEach(node -> node.getTables().enableMeterCounterRestarts());
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 3_000);
+        sendExcessBurst(fixture, flow);
+
+        fixture.putFlow(flow.toBuilder().setBandwidthKbps(110), 7_000);
+
+        assertThat(getCause(fixture, flow)).isEqualTo(Cause.METER_EXCEEDED);
+        fixture.runForMs(65_000);
+        assertThat(getCause(fixture, flow)).isEqualTo(Cause.NONE);
+    }
+
+    private static void sendExcessBurst(ChainFixture fixture, FlowSpec flow) {
+        for (int index = 0; index < 500; index++) {
+            fixture.fabric.sendPacket(FlowKey.of(flow), (wires, outcome) -> {});
+        }
     }
 
     @Test

@@ -77,7 +77,7 @@ public final class DomainController implements Controller {
         context.switchResources.setFlowSource(flows::getFlowsAt);
         adopter = new RuleAdopter(context, fences, hops, flows, updater, activator);
         switchListener = new SwitchListener(
-                context, adopter, failures, activator, new RejectedRules(context, hops, flows, failures));
+                context, flows, adopter, failures, activator, new RejectedRules(context, hops, flows, failures));
         dataPlane.start(context.generations.getGeneration(), switchListener);
     }
 

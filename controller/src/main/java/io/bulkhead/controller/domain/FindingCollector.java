@@ -8,12 +8,12 @@ import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.ImpairedLeg;
 import io.bulkhead.routing.Leg;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates what is wrong with switches, links and ports into the endpoints, legs and flows that the parent knows. */
@@ -122,26 +122,17 @@ final class FindingCollector {
 
     private void addIngressDrops(Findings.Builder findings) {
         long nowNs = context.environment.getTimeNs();
-        addDegradedFlows(
-                findings,
-                FlowHealth.Cause.METER_EXCEEDED,
-                context.switchFindings.pruneMeterDrops(nowNs).stream()
-                        .map(flows::findFlow)
-                        .filter(Objects::nonNull));
-        addDegradedFlows(
-                findings,
-                FlowHealth.Cause.FRAGMENTS_DROPPED,
-                context.switchFindings.pruneFragments(nowNs).stream()
-                        .flatMap(matches -> matches.stream()
-                                .map(flows::findFlow)
-                                .filter(Objects::nonNull)
-                                .limit(1)));
+        addDegradedFlows(findings, FlowHealth.Cause.METER_EXCEEDED, context.switchFindings.pruneMeterDrops(nowNs));
+        addDegradedFlows(findings, FlowHealth.Cause.FRAGMENTS_DROPPED, context.switchFindings.pruneFragments(nowNs));
     }
 
-    private static void addDegradedFlows(
-            Findings.Builder findings, FlowHealth.Cause cause, Stream<IngressFlow> degradedFlows) {
-        List<Long> flowKeys =
-                degradedFlows.map(flow -> flow.key).distinct().sorted().toList();
+    private void addDegradedFlows(
+            Findings.Builder findings, FlowHealth.Cause cause, Collection<IngressFlow> degradedFlows) {
+        List<Long> flowKeys = degradedFlows.stream()
+                .filter(flow -> flow.equals(flows.findFlow(flow.key)))
+                .map(flow -> flow.key)
+                .sorted()
+                .toList();
         if (!flowKeys.isEmpty()) {
             findings.addFlowsBuilder()
                     .addAllFlowKeys(flowKeys)

@@ -1,7 +1,6 @@
 package io.bulkhead.controller.domain;
 
 import io.bulkhead.openflow.DataPlane.AuditResult;
-import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -29,35 +28,35 @@ final class SwitchFindings {
     private final Int2ObjectMap<FailedAudit> failedAudits = new Int2ObjectAVLTreeMap<>();
     private Int2ObjectMap<String> duplicateAddresses = Int2ObjectMaps.emptyMap();
 
-    /** By the matches of {@link io.bulkhead.openflow.DataPlane.Listener#onFragmentDropped}: the time of the latest fragment. */
-    private final Map<List<FlowMatch>, Long> fragmentTimesNs = new LinkedHashMap<>();
+    /** By flow: the time of the latest fragment. */
+    private final Map<IngressFlow, Long> fragmentTimesNs = new LinkedHashMap<>();
 
     /** By flow: when its meter was last seen to have dropped packets. */
-    private final Map<FlowMatch, Long> meterDropTimesNs = new LinkedHashMap<>();
+    private final Map<IngressFlow, Long> meterDropTimesNs = new LinkedHashMap<>();
 
     private final TokenBucket meterReportLimit = new TokenBucket(1, METER_REPORT_INTERVAL_NS);
-    private List<FlowMatch> reportedMeterDrops = List.of();
+    private List<IngressFlow> reportedMeterDrops = List.of();
 
-    void recordMeterDrop(FlowMatch match, long nowNs) {
-        meterDropTimesNs.put(match, nowNs);
+    void recordMeterDrop(IngressFlow flow, long nowNs) {
+        meterDropTimesNs.put(flow, nowNs);
     }
 
     /** Returns the flows whose meters have dropped packets recently, and forgets the others. */
-    List<FlowMatch> pruneMeterDrops(long nowNs) {
+    List<IngressFlow> pruneMeterDrops(long nowNs) {
         meterDropTimesNs.values().removeIf(timeNs -> nowNs - timeNs >= RETENTION_NS);
-        List<FlowMatch> matches = List.copyOf(meterDropTimesNs.keySet());
-        if (!matches.equals(reportedMeterDrops) && meterReportLimit.tryAcquire(nowNs)) {
-            reportedMeterDrops = matches;
+        List<IngressFlow> flows = List.copyOf(meterDropTimesNs.keySet());
+        if (!flows.equals(reportedMeterDrops) && meterReportLimit.tryAcquire(nowNs)) {
+            reportedMeterDrops = flows;
         }
         return reportedMeterDrops;
     }
 
-    void recordFragment(List<FlowMatch> matches, long nowNs) {
-        fragmentTimesNs.put(matches, nowNs);
+    void recordFragment(IngressFlow flow, long nowNs) {
+        fragmentTimesNs.put(flow, nowNs);
     }
 
-    /** Returns the matches of each datagram that was fragmented recently, and forgets the others. */
-    Set<List<FlowMatch>> pruneFragments(long nowNs) {
+    /** Returns the flows whose hosts have sent fragments recently, and forgets the others. */
+    Set<IngressFlow> pruneFragments(long nowNs) {
         fragmentTimesNs.values().removeIf(timeNs -> nowNs - timeNs >= RETENTION_NS);
         return fragmentTimesNs.keySet();
     }

@@ -6,11 +6,13 @@ import io.bulkhead.openflow.SwitchCapacity;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /** Records what the switches report. The controller acts on it in its next step. */
 final class SwitchListener implements DataPlane.Listener {
     private final DomainContext context;
+    private final IngressTable flows;
     private final RuleAdopter adopter;
     private final PathFailures failures;
     private final PlanActivator activator;
@@ -18,6 +20,7 @@ final class SwitchListener implements DataPlane.Listener {
 
     SwitchListener(
             DomainContext context,
+            IngressTable flows,
             RuleAdopter adopter,
             PathFailures failures,
             PlanActivator activator,
@@ -26,6 +29,7 @@ final class SwitchListener implements DataPlane.Listener {
         this.failures = failures;
         this.activator = activator;
         this.context = context;
+        this.flows = flows;
         this.adopter = adopter;
     }
 
@@ -93,12 +97,19 @@ final class SwitchListener implements DataPlane.Listener {
 
     @Override
     public void onFragmentDropped(List<DataPlane.FlowMatch> matches) {
-        context.switchFindings.recordFragment(matches, context.environment.getTimeNs());
+        matches.stream()
+                .map(flows::findFlow)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .ifPresent(flow -> context.switchFindings.recordFragment(flow, context.environment.getTimeNs()));
     }
 
     @Override
     public void onMeterExceeded(DataPlane.FlowMatch match) {
-        context.switchFindings.recordMeterDrop(match, context.environment.getTimeNs());
+        IngressFlow flow = flows.findFlow(match);
+        if (flow != null) {
+            context.switchFindings.recordMeterDrop(flow, context.environment.getTimeNs());
+        }
     }
 
     @Override

@@ -24,12 +24,14 @@ import java.util.function.Consumer;
 public final class RateMeters {
     private final class TrackedMeter implements MeteredRule {
         private final long key;
+        private final Rule rule;
         private final int meterId;
         private final RateMeter meter;
         private final CounterOffset counterOffset;
 
         TrackedMeter(long key, Rule rule) {
             this.key = key;
+            this.rule = rule;
             meterId = rule.state.meterId;
             meter = requireNonNull(rule.state.rateMeter);
             counterOffset = requireNonNull(rule.state.counterOffset);
@@ -55,6 +57,10 @@ public final class RateMeters {
             return meter.startReading(precedesChange).andThen(statistics -> {
                 trackIfTransient(key, meter);
                 isThrottleDue |= meter.isThrottleDue();
+                // A modification may restart the counters before the next periodic reading.
+                if (rule.id instanceof IngressId && !rule.isStandby()) {
+                    addIngressReading(rule, IngressUsage.readTotal(statistics));
+                }
             });
         }
     }
@@ -102,15 +108,22 @@ public final class RateMeters {
     public void addIngressReadings(
             Long2ObjectMap<IngressUsage> totalsByMeterId, long serialNumberLimit, Consumer<FlowMatch> onDropped) {
         for (Rule rule : rules.getCommitted().values()) {
-            if (rule.id instanceof IngressId id && !rule.isStandby() && rule.state.serialNumber < serialNumberLimit) {
-                IngressUsage total = totalsByMeterId.getOrDefault(rule.state.meterId, rule.state.totalUsage);
-                IngressUsage usage = total.subtract(rule.state.totalUsage);
-                rule.state.totalUsage = total;
-                if (usage.durationNs() <= MAX_READING_INTERVAL_NS && usage.droppedCount() > 0) {
+            if (rule.id instanceof IngressId id && rule.state.serialNumber < serialNumberLimit) {
+                if (!rule.isStandby()) {
+                    addIngressReading(rule, totalsByMeterId.getOrDefault(rule.state.meterId, rule.state.totalUsage));
+                }
+                if (rule.state.hasUnreportedDrops) {
+                    rule.state.hasUnreportedDrops = false;
                     onDropped.accept(id.match());
                 }
             }
         }
+    }
+
+    private static void addIngressReading(Rule rule, IngressUsage total) {
+        IngressUsage usage = total.subtract(rule.state.totalUsage);
+        rule.state.totalUsage = total;
+        rule.state.hasUnreportedDrops |= usage.durationNs() <= MAX_READING_INTERVAL_NS && usage.droppedCount() > 0;
     }
 
     /** Returns whether {@link #advanceTime} has a modification that should not wait for the next tick. */

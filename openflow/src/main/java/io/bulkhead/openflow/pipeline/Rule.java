@@ -30,8 +30,10 @@ final class Rule {
         @Nullable
         RateMeter rateMeter;
 
-        /** The latest periodic reading of a flow's meter. */
+        /** The latest reading of a flow's meter. */
         IngressUsage totalUsage = IngressUsage.NONE;
+
+        boolean hasUnreportedDrops;
     }
 
     final RuleId id;
