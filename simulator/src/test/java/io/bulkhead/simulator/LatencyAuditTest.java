@@ -143,13 +143,57 @@ class LatencyAuditTest {
     void findsDelayThatVariesWidely() {
         ChainFixture fixture = new ChainFixture("200 a b");
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "b"), 500);
+        varyDelay(fixture);
+        fixture.runForMs(45_000);
+
+        assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(FlowHealth.Cause.LATENCY_EXCEEDED);
+    }
+
+    /** The 24 routes exceed the 16 concurrent audits, and a varying delay makes no domain suspect. */
+    @Test
+    void repeatedAuditsStarveNoRoute() {
+        List<String> domainIds = IntStream.range(0, 24)
+                .mapToObj(index -> "d" + (char) ('a' + index))
+                .toList();
+        ChainFixture fixture = new ChainFixture(
+                Stream.concat(Stream.of("200 a b"), domainIds.stream().map(id -> "200 b " + id))
+                        .toArray(String[]::new));
+        FlowSpec[] flows = domainIds.stream()
+                .map(id -> fixture.putFlow(fixture.createFlow("a", id).setMaxLatencyUs(20_000), 100))
+                .toArray(FlowSpec[]::new);
+        varyDelay(fixture);
+        fixture.runForMs(90_000);
+
+        assertThat(listSlowFlows(fixture, flows)).hasSameSizeAs(flows);
+    }
+
+    /** The samples are lower bounds, which the control connection's delay reduces. */
+    @ParameterizedTest
+    @CsvSource({"a", "b"})
+    void slowControlConnectionClearsNoLatency(String domainId) {
+        ChainFixture fixture = new ChainFixture("200 a b");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "b"), 500);
+        fixture.fabric.setExtraLatency(fixture.getWire("a-b"), 100 * MILLISECOND_NS);
+        fixture.runForMs(20_000);
+        assertThat(listSlowFlows(fixture, flow)).containsExactly(flow);
+
+        fixture.fabric
+                .getDomainSwitches(domainId)
+                .forEach(node -> node.getHost().setMessageDelay(100 * MILLISECOND_NS));
+        fixture.runForMs(30_000);
+
+        assertThat(listSlowFlows(fixture, flow)).containsExactly(flow);
+
+        fixture.fabric.setExtraLatency(fixture.getWire("a-b"), 0);
+        fixture.runForMs(30_000);
+        assertThat(listSlowFlows(fixture, flow)).isEmpty();
+    }
+
+    private static void varyDelay(ChainFixture fixture) {
         fixture.repeatTask(
                 100,
                 () -> fixture.fabric.setExtraLatency(
                         fixture.getWire("a-b"), fixture.scheduler.getRandom().nextLong(60, 140) * MILLISECOND_NS));
-        fixture.runForMs(45_000);
-
-        assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(FlowHealth.Cause.LATENCY_EXCEEDED);
     }
 
     /** 900 routes share 90 legs, and the newest route has a leg of its own. */

@@ -82,6 +82,55 @@ class RestoredHealthTest {
         assertThat(fixture.getRecord(flow).hasHealth()).isFalse();
     }
 
+    @Test
+    void downFlowBecomesUnknownIfNoChildReports() {
+        ChainFixture fixture = new ChainFixture("200 a b");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "b"), 1_000);
+        fixture.fabric.setAccessPortUp(flow.getDestination(), false);
+        fixture.runForMs(5_000);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(Level.DOWN);
+
+        List.of(Network.PARENT_GROUP, "a", "b")
+                .forEach(id -> killGroup(fixture, id, id.equals(Network.PARENT_GROUP) ? 1_000 : 60_000));
+        fixture.runForMs(20_000);
+
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(Level.UNKNOWN);
+    }
+
+    @Test
+    void flowOnASlowBoundaryLinkStaysDegradedUntilItsRepair() {
+        ChainFixture fixture = new ChainFixture("200 a b");
+        FlowSpec flow = putSlowFlow(fixture);
+
+        Set<Level> levels = collectLevelsAcrossRestart(fixture, flow, Network.PARENT_GROUP);
+        fixture.runForMs(10_000);
+        assertThat(levels).containsExactly(Level.DEGRADED);
+
+        fixture.fabric.setExtraLatency(fixture.getWire("a-b"), 0);
+        fixture.runForMs(20_000);
+        assertThat(fixture.getRecord(flow).hasHealth()).isFalse();
+    }
+
+    @Test
+    void latencyThatEndsDuringARestartExpires() {
+        ChainFixture fixture = new ChainFixture("200 a b");
+        FlowSpec flow = putSlowFlow(fixture);
+
+        killGroup(fixture, Network.PARENT_GROUP, 1_000);
+        fixture.fabric.setExtraLatency(fixture.getWire("a-b"), 0);
+        fixture.runForMs(70_000);
+
+        assertThat(fixture.getRecord(flow).hasHealth()).isFalse();
+    }
+
+    private static FlowSpec putSlowFlow(ChainFixture fixture) {
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "b"), 1_000);
+        fixture.fabric.setExtraLatency(fixture.getWire("a-b"), 100 * MS);
+        fixture.runForMs(20_000);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(Level.DEGRADED);
+        return flow;
+    }
+
     private static void killGroup(ChainFixture fixture, String groupId, long durationMs) {
         fixture.cluster.getGroup(groupId).injectFault(Group.Fault.KILL, durationMs * MS, true);
     }

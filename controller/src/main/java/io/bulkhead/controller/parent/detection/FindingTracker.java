@@ -48,8 +48,7 @@ public final class FindingTracker {
     /** The directions that had a finding in the latest scan. */
     private final Set<Flow> affectedFlows = new ObjectLinkedOpenHashSet<>();
 
-    /** The flows that still have their restored health. */
-    private final List<Flow> restoredFlows = new ArrayList<>();
+    private final RestoredHealth restoredHealth;
 
     private long nextScanNs;
     private boolean hasSentHello;
@@ -60,6 +59,7 @@ public final class FindingTracker {
     public FindingTracker(ParentContext context, UpdateEngine engine) {
         this.context = context;
         this.engine = engine;
+        restoredHealth = new RestoredHealth(engine);
         int domainCount = context.topology().getDomainCount();
         findingsByDomain = new ChildFindings[domainCount];
         pendingByDomain = new Findings[domainCount];
@@ -73,8 +73,7 @@ public final class FindingTracker {
         for (Child child : context.children().getAll()) {
             for (Flow flow : child.ingressFlows) {
                 if (flow.owner == flow && flow.getHealth() != null) {
-                    engine.setRestoredHealth(flow, flow.getHealth());
-                    restoredFlows.add(flow);
+                    restoredHealth.addFlow(flow, flow.getHealth());
                 }
             }
         }
@@ -104,18 +103,21 @@ public final class FindingTracker {
                 nextScanNs = nowNs;
             }
         }
-        boolean endsRestoration = !restoredFlows.isEmpty()
-                && hasReport
+        boolean hasWaitEnded = restoredHealth.isAwaitingChildren()
                 && context.children().getAll().stream()
                         .allMatch(child -> child.hasHadSession() || !child.isFailingOver(nowNs));
+        boolean endsRestoration = hasWaitEnded && hasReport;
         if (nowNs - nextScanNs >= 0 || endsRestoration) {
             nextScanNs = nowNs + SCAN_INTERVAL_NS;
             addAffectedFlows();
             affectedFlows.removeIf(direction -> !submitFindings(direction));
+            restoredHealth.releaseMeasuredFlows(nowNs);
         }
         if (endsRestoration) {
-            restoredFlows.forEach(flow -> engine.setRestoredHealth(flow, null));
-            restoredFlows.clear();
+            restoredHealth.endWaitForChildren(nowNs);
+        } else if (hasWaitEnded) {
+            // The first answer of a child restarts the others' grace period, in which no flow may become healthy.
+            restoredHealth.replaceDownWithUnknown();
         }
     }
 

@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,10 @@ public final class LatencyAuditor {
     private static final class Audit {
         final Route route;
         final LongArrayList delaysNs = new LongArrayList();
+
+        /** Each delay plus half of its markers' round trip, which a symmetric delay of a switch's connection does not change. */
+        final LongArrayList compensatedDelaysNs = new LongArrayList();
+
         int probeCount;
 
         Audit(Route route) {
@@ -84,8 +89,16 @@ public final class LatencyAuditor {
         }
 
         long getQuartileNs(int quartile) {
-            delaysNs.sort(null);
-            return delaysNs.getLong(quartile * delaysNs.size() / 4);
+            return computeQuartile(delaysNs, quartile);
+        }
+
+        long getControlDelayNs() {
+            return computeQuartile(compensatedDelaysNs, 1) - getQuartileNs(1);
+        }
+
+        private static long computeQuartile(LongArrayList values, int quartile) {
+            values.sort(null);
+            return values.getLong(quartile * values.size() / 4);
         }
     }
 
@@ -99,6 +112,9 @@ public final class LatencyAuditor {
         final Session destination;
         final long startNs;
         long sourceMarkerNonce;
+
+        /** Of both markers together, on this controller's clock. */
+        long markerRoundTripNs;
 
         @Nullable
         Long probeTimeNs;
@@ -130,6 +146,9 @@ public final class LatencyAuditor {
 
     /** The floors of a route's latest audits, since it was last found fast. */
     private final Map<Route, LongArrayList> floorsNsByRoute = new LinkedHashMap<>();
+
+    /** The control delay of the audit that impaired the route. */
+    private final Map<Route, Long> controlDelaysNsByRoute = new LinkedHashMap<>();
 
     private AuditPass pass;
     private long probedNs;
@@ -182,6 +201,7 @@ public final class LatencyAuditor {
         } else if (sample.destination == child.getSession()) {
             samplesByMarker.remove(nonce);
             sample.markerTimeNs = childTimeNs;
+            sample.markerRoundTripNs = environment.getTimeNs() - sample.startNs;
             completeSample(sample);
         }
     }
@@ -190,15 +210,19 @@ public final class LatencyAuditor {
         if (sample.probeTimeNs == null || sample.markerTimeNs == null) {
             return;
         }
-        long delayNs = Longs.constrainToRange(sample.probeTimeNs - sample.markerTimeNs, 0, SAMPLE_TIMEOUT_NS);
+        long delayNs =
+                Longs.constrainToRange(sample.probeTimeNs - sample.markerTimeNs, -SAMPLE_TIMEOUT_NS, SAMPLE_TIMEOUT_NS);
         Route route = sample.route;
         if (sample.audit != null) {
-            sample.audit.delaysNs.add(delayNs);
+            sample.audit.delaysNs.add(Math.max(0, delayNs));
+            sample.audit.compensatedDelaysNs.add(delayNs + sample.markerRoundTripNs / 2);
         } else if (delayNs - TOLERANCE_NS <= getClaimedNs(route) && !isImpaired(route)) {
             pass.recordFastRoute(route);
             floorsNsByRoute.remove(route);
-        } else if (Arrays.stream(route.domains).anyMatch(trust::isSuspect)) {
-            // One domain's many slow routes must not delay the audit of another's.
+        } else if (audits.containsKey(route)
+                || floorsNsByRoute.containsKey(route)
+                || Arrays.stream(route.domains).anyMatch(trust::isSuspect)) {
+            // Neither repeated audits nor one domain's many slow routes may delay the first audit of another route.
             waitingRoutes.add(route);
         } else if (!waitingRoutes.contains(route)) {
             waitingRoutes.addAndMoveToFirst(route);
@@ -217,6 +241,7 @@ public final class LatencyAuditor {
             passStartNs = nowNs;
             pass = new AuditPass(routes.getRoutes(), environment.getRandom());
             waitingRoutes.removeIf(route -> !route.isInUse());
+            controlDelaysNsByRoute.keySet().removeIf(route -> !route.isInUse() || !isImpaired(route));
             floorsNsByRoute.keySet().removeIf(route -> !route.isInUse());
         }
         while (audits.size() < MAX_AUDIT_COUNT && !waitingRoutes.isEmpty()) {
@@ -287,16 +312,30 @@ public final class LatencyAuditor {
             slowRouteCount++;
             attribution.recordDelay(route, nowNs);
         }
+        if (isImpaired && isDelayMasked(audit, quartileNs, boundNs)) {
+            return true;
+        }
         long floorNs = audit.getQuartileNs(1) - FLOOR_TOLERANCE_NS;
         long provenNs = Math.max(measuredNs, extendSeries(route, floorNs));
         if (quartileNs <= boundNs && isImpaired) {
             failures.clearImpairment(route);
         } else if (isImpaired || (provenNs > boundNs && route.getImpairment() == null)) {
+            controlDelaysNsByRoute.putIfAbsent(route, audit.getControlDelayNs());
             failures.impairRoute(route, createImpairment(route, provenNs, quartileNs));
         } else if (floorNs > boundNs && route.getImpairment() == null) {
             waitingRoutes.add(route);
         }
         return true;
+    }
+
+    /** Returns whether slower control connections, and not a repair, explain why an impaired route's samples have fallen. */
+    private boolean isDelayMasked(Audit audit, long quartileNs, long boundNs) {
+        long controlDelayNs = audit.getControlDelayNs();
+        long increaseNs = controlDelayNs - controlDelaysNsByRoute.getOrDefault(audit.route, controlDelayNs);
+        long previousNs = Objects.requireNonNull(audit.route.getImpairment()).measuredLatencyUs() * NS_PER_US;
+        return increaseNs > FLOOR_TOLERANCE_NS
+                && quartileNs < previousNs
+                && quartileNs + increaseNs > Math.max(boundNs, LongMath.mean(previousNs, getClaimedNs(audit.route)));
     }
 
     /** Adds an audit's floor to the route's series, and returns the least of a complete series, or 0. */
