@@ -2,7 +2,7 @@
 
 **Open.** Found by the independent checker, in `wolders` `blackhole` and `covert-blackhole`.
 
-**Symptom.** 15 s after the compromise, 2 to 22 of about 6,700 refused flows fit in capacity that has been free for over 2 s. They are installed some seconds later.
+**Symptom.** At the end of the lab's final listing, about 21 s after the compromise, up to 22 of about 6,700 refused flows fit in capacity that has been free for over 2 s. They are installed some seconds later.
 
 **Cause.** The parent has not finished its first pass of proofs by then. No wake-up is lost, and no budget of failed retries was exhausted. On one 32-core machine:
 
@@ -34,6 +34,26 @@ Of the refused flows, 75% end in one domain, but they make only 15% of the late 
 
 B is the commit "Try fair turns, shorter holds and fewer proofs in a backlog of retries". With 250 proofs a second, the simulator still retried 7,000 flows a second
 after 10 s; with all proofs, 500. More retries at a time only lengthen the rounds once the cores are busy.
+
+**A trace of every search,** in twelve further runs, corrects the table above:
+
+- The checker examines 18 to 20 s after the detection. The first pass of proofs ends at about that time, so the result depends on the host's speed.
+- The storm has a median lag of 0.7 to 1.2 s, and its last repairs end after 8 to 10 s. A proof takes 1.3 ms on average, and 500 to 1,700 are built a second.
+- Domains and switches take 12 to 14 of the 32 vCPUs throughout, and the parents 10 to 13. The controller's thread waits for searches, or runs them, over half of the time.
+- A late flow either waits up to 9 s for its next turn, or needs ten rounds of 0.1 to 0.2 s. Most of the traced ones end in the busiest domain, so turns by domain cannot help.
+- The lab's judge counts 8,000 to 9,000 flows as falsely refused at some time during the run.
+
+| Change | False refusals (vCPU-seconds that the host's other tenants took) |
+| --- | --- |
+| None | 7 (42), 1 (2) |
+| D: no planning beside more than 256 updates, and timeout checks slow down with the lag | 0 (1), 32 (15) |
+| D, and no proofs above 100 ms of lag | 1 (2), 0 (3) |
+| E: D, first retries precede repeated ones, and these wait for the storm | 9 (37) |
+| F: E, and a first retry in a backlog is a trial without a proof | 0 (11) |
+| E or F with 1,024 retries at a time and smaller search tasks | 5 (12), 44 (52), 234 (182), and one unfinished run (540) |
+| F without the trace or the slower checks, and with bounds on each wait against a liar | 46 (31), 2 (23), 5 (95), 15 (28) |
+
+None was kept. Another order of the same work does not help, so a fix must remove work.
 
 **Not tried.** Only the leader searches, as in 0.2.0, whose storm is half as long. One proof serves all flows behind the same cut. Successful trials that
 share a full link start their real attempts one at a time.
