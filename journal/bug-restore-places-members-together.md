@@ -1,4 +1,4 @@
-# After a restore, two members of a diversity group share an SRLG (open)
+# After a restore, two members of a diversity group shared an SRLG
 
 **Found by** a model-made tester, on real processes.
 
@@ -6,7 +6,10 @@
 
 **Cause.** The first was placed at once. An adopted path has no SRLGs until its inspection, and a member that is not adopted yet still has the backup's path.
 
-**Not applied yet.** A member that needs paths can wait until those of the others are adopted and inspected. That change passed the test, the tester's case and 900 seeds.
-It refuses the member as `domain_unavailable` while another member's child is absent.
+**Fix.** A member that needs paths waits until those of the others are adopted and inspected.
 
-**Test.** `UntracedPathTest.restoredMemberAvoidsTheLaterPathOfAnother`, which is expected to fail.
+**Cost.** While another member's child is absent, it is refused as `domain_unavailable`.
+
+**Limits.** The wait for an inspection is not logged, and a drain or a reoptimization does not observe it.
+
+**Test.** `UntracedPathTest.restoredMemberAvoidsTheLaterPathOfAnother`.

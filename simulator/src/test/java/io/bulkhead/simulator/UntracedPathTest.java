@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains, diversity groups and pinned flows beside paths that their group does not know, or knows only in part. */
 class UntracedPathTest {
@@ -106,7 +105,6 @@ class UntracedPathTest {
 
     /** After the backup, the first member is deleted, and the second moves into its SRLG. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void restoredMemberAvoidsTheLaterPathOfAnother() {
         addLink(source.get(0), destination, 100, "duct");
         String disjoint = addLink(source.get(0), destination, 200);

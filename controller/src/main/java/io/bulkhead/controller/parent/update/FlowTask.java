@@ -94,6 +94,12 @@ final class FlowTask implements Flow.Attachment {
     @Nullable
     FlowHealth destinationHealth;
 
+    /** The paths that were adopted from a survey, until an inspection has supplied their SRLGs. */
+    List<Path> uninspectedPaths = List.of();
+
+    /** The members of its diversity group to reconcile once its paths are known. */
+    List<Flow> waitingMembers = List.of();
+
     /** The health in the flow's restored record, until the children have had time to report. */
     @Nullable
     FlowHealth restoredHealth;

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -227,8 +228,12 @@ final class PathAdopter {
             return null;
         }
         // A partner for the path cannot be found before an inspection has supplied its SRLGs.
-        FlowTask.of(direction.owner).pausedUntilNs = nowNs + context.settings.deadlineNs();
-        return context.paths.addKnownPath(direction, record.build(), PathState.LIVE, nowNs);
+        FlowTask task = FlowTask.of(direction.owner);
+        task.pausedUntilNs = nowNs + context.settings.deadlineNs();
+        Path path = context.paths.addKnownPath(direction, record.build(), PathState.LIVE, nowNs);
+        task.uninspectedPaths =
+                Stream.concat(task.uninspectedPaths.stream(), Stream.of(path)).toList();
+        return path;
     }
 
     private @Nullable RouteRecord findRoute(Flow direction, SurveyedPath listed) {

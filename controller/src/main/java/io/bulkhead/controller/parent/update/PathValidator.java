@@ -23,6 +23,13 @@ public final class PathValidator {
 
     /** The path has at least the latency and the shared SRLGs of {@code actual}. */
     public void correctPath(Path path, LegProperties actual) {
+        FlowTask task = FlowTask.of(path.flow);
+        if (task.uninspectedPaths.contains(path)) {
+            task.uninspectedPaths = task.uninspectedPaths.stream()
+                    .filter(other -> other != path)
+                    .toList();
+            context.schedule.scheduleFlow(path.flow);
+        }
         int latencyUs = actual.getLatencyUs();
         List<Integer> sharedSrlgs = actual.getSharedSrlgsList();
         PathRecord record = path.getRecord();

@@ -6,6 +6,7 @@ import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.FlowState;
@@ -66,6 +67,10 @@ final class Reconciler {
         if (flow.getGroup() != null && flow.getGroup().detectReleasedPath()) {
             context.schedule.retryMembers(flow.getGroup());
         }
+        if (!task.waitingMembers.isEmpty() && findAwaitedChild(flow) == null) {
+            task.waitingMembers.forEach(context.schedule::scheduleFlow);
+            task.waitingMembers = List.of();
+        }
         if (task.update != null) {
             return;
         }
@@ -115,6 +120,10 @@ final class Reconciler {
         }
         if (isAwaitingSource(flow)) {
             awaitSource(flow, task, nowNs);
+            return false;
+        }
+        if (awaitMembers(flow) != null) {
+            waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
             return false;
         }
         if (PinnedPaths.isPinned(flow) && task.findMove() == null) {
@@ -189,6 +198,33 @@ final class Reconciler {
         return child != null || flow.getReverse() == null ? child : FlowTask.of(flow.getReverse()).unsurveyedChild;
     }
 
+    /** Returns a child that has yet to describe a path of {@code member}, or its SRLGs, after a loss of state. */
+    private @Nullable Child findAwaitedChild(Flow member) {
+        if (member.isDeleteRequested()) {
+            return null;
+        }
+        for (Path path : FlowTask.of(member).uninspectedPaths) {
+            if (path.getState() == PathState.LIVE) {
+                return context.children.getSource(path.direction);
+            }
+        }
+        return findUnsurveyedChild(member);
+    }
+
+    /** Has {@code flow} wait for a member of its group whose paths it cannot avoid yet, and returns the child that is to describe them. */
+    private @Nullable Child awaitMembers(Flow flow) {
+        List<Flow> members =
+                flow.getGroup() == null ? List.of() : flow.getGroup().getMembers();
+        for (Flow member : members) {
+            Child child = member == flow ? null : findAwaitedChild(member);
+            if (child != null) {
+                FlowTask.of(member).waitingMembers = members;
+                return child;
+            }
+        }
+        return null;
+    }
+
     private static boolean isAwaitingSource(Flow flow) {
         boolean isRefusedByDomain = flow.getOfferedRevision() == flow.getRevision() && flow.isRefusedByDomain();
         return flow.findAwaitedDirection() != null
@@ -216,7 +252,7 @@ final class Reconciler {
             return;
         }
         boolean isUnchanged = FlowTask.of(flow).generation == wait.generation() && flow.getEpoch() == wait.epoch();
-        Child unsurveyed = findUnsurveyedChild(flow);
+        Child unsurveyed = findUnsurveyedChild(flow) != null ? findUnsurveyedChild(flow) : awaitMembers(flow);
         if (isUnchanged && !flow.isCompliant() && unsurveyed != null) {
             refusals.publishUnavailable(flow, unsurveyed, "has not described its paths since a loss of state");
         } else if (isUnchanged && !flow.isCompliant() && isAwaitingSource(flow)) {
