@@ -35,7 +35,6 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A flow stays `ok` although a switch with correct tables [drops its packets](bug-late-interior-findings.md), or although it is [above its latency bound](bug-latency-above-bound.md),
   if all links of two adjacent switches are slow, or a widely varying delay exceeds the bound by less than 10 ms.
 - After a loss of state, a what-if omits the [untraced paths](bug-untraced-path-shows-drained.md).
-- After a restore, members of a diversity group can [share an SRLG](bug-restore-places-members-together.md).
 - A [repaired path can be shut](bug-repaired-path-shut.md) for up to 0.9 s after its repair.
 - Avoiding a link of a switch with a [full label table](bug-full-label-table-refusal.md) also excludes legs that could share its segments, so a false refusal is possible. So it is beside an overloaded region, and for the
   capacity of failed routes while the top group is down.
