@@ -25,7 +25,7 @@ Moving them at each disconnection would break the promise that a fault of the co
 **Fix.** Each switch has an entry that returns a loopback token to its sender. The neighbours of a disconnected switch send one every second. After five rounds without an answer,
 its legs count as lossy, and their flows move make-before-break. A flow that has no other path keeps its own, and stays `unknown`.
 
-**Cost.** One entry on each switch. A switch that stays disconnected across the upgrade lacks it, so its flows move without need, and without loss.
+**Cost.** One entry on each switch. A switch that stays disconnected across the upgrade lacks it, and [is not checked](bug-flows-leave-switch-without-loopback.md).
 
 **Limit.** A switch that keeps this entry and loses others is not found, nor one without a connected neighbour in its domain.
 

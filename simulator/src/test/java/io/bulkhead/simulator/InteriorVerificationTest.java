@@ -47,7 +47,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.projectfloodlight.openflow.protocol.match.Match;
+import org.projectfloodlight.openflow.protocol.match.MatchField;
+import org.projectfloodlight.openflow.types.EthType;
 import org.projectfloodlight.openflow.types.TableId;
+import org.projectfloodlight.openflow.types.U32;
 
 /** Faults inside a domain that no switch reports. Packets decide what is true, since the tables do not show these. */
 class InteriorVerificationTest {
@@ -248,6 +252,48 @@ class InteriorVerificationTest {
         runSeconds(20);
         assertAllFlowsAreHealthy();
         assertThat(listPaths()).isEqualTo(paths);
+    }
+
+    /** The label table is too small for the loopback entry, which an earlier release did not write either. */
+    @Test
+    void flowsStayOnADisconnectedSwitchWithoutALoopbackEntry() {
+        startCluster(false);
+        List<List<PathRecord>> paths = listPaths();
+        SwitchNode target = fabric.getSwitch(INTERIOR_MARKER + "a1");
+        int labelTable = 2;
+        int entryCount = target.getTables().getFlowTable(labelTable).getEntryCount() - 1;
+        Match loopback = Messages.FACTORY
+                .buildMatch()
+                .setExact(MatchField.ETH_TYPE, EthType.MPLS_UNICAST)
+                .setExact(MatchField.MPLS_LABEL, U32.of(14))
+                .build();
+        target.executeMessage(
+                Messages.FACTORY
+                        .buildFlowDelete()
+                        .setTableId(TableId.of(labelTable))
+                        .setMatch(loopback)
+                        .build(),
+                scheduler.getNowNs());
+        target.getTables().setMaxEntryCount(labelTable, entryCount);
+        failOverAllGroups();
+        assertThat(target.getTables().getFlowTable(labelTable).getEntryCount()).isEqualTo(entryCount);
+
+        target.getHost().setIsolated(true);
+        failOverAllGroups();
+        runSeconds(20);
+
+        assertThat(lostPacketCount).isZero();
+        assertThat(listPaths()).isEqualTo(paths);
+    }
+
+    @Test
+    void newLeaderMovesFlowsOffADisconnectedSwitchWithoutTables() {
+        startCluster(false);
+        disconnectAndClearSwitch("a1");
+        failOverAllGroups();
+        runSeconds(20);
+
+        assertAllFlowsAreHealthy();
     }
 
     /** The driver closes the silent switches' connections one after another. {@code delayMs} varies the phase of its pings. */

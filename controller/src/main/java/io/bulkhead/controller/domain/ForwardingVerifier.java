@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.openflow.RuleId.LoopbackId;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -34,6 +35,7 @@ final class ForwardingVerifier {
 
     /** Sends a token across each link that leads to one of {@code disconnectedSwitches}, if a round is due. */
     void checkSwitches(BitSet disconnectedSwitches, long nowNs) {
+        recordLoopbackEntries();
         checksBySwitch.keySet().removeIf((int number) -> !disconnectedSwitches.get(number) || !canReturnTokens(number));
         if (disconnectedSwitches.isEmpty() || nowNs - roundStartNs < ROUND_INTERVAL_NS) {
             return;
@@ -53,8 +55,22 @@ final class ForwardingVerifier {
 
     private boolean canReturnTokens(int switchNumber) {
         return !context.interior.network.isSwitchFenced(switchNumber)
-                && context.switchResources.getCapacity(switchNumber).rejectedRules().stream()
-                        .noneMatch(rule -> rule.id() instanceof LoopbackId);
+                && context.linkVerifier.findingLog.hasLoopbackEntry(switchNumber);
+    }
+
+    /** A ready switch has confirmed each entry that it has not rejected. Any other keeps its logged state. */
+    private void recordLoopbackEntries() {
+        LinkFindingLog log = context.linkVerifier.findingLog;
+        BitSet loopbackSwitches = new BitSet();
+        for (SwitchEntry entry : context.interior.inventory.getSwitchesList()) {
+            int number = entry.getNumber();
+            if ((context.interior.network.isSwitchReady(number) || log.hasLoopbackEntry(number))
+                    && context.switchResources.getCapacity(number).rejectedRules().stream()
+                            .noneMatch(rule -> rule.id() instanceof LoopbackId)) {
+                loopbackSwitches.set(number);
+            }
+        }
+        log.setLoopbackSwitches(loopbackSwitches);
     }
 
     /** A round counts only if a sender confirms its token within it, so a stalled control channel proves nothing. */
