@@ -12,10 +12,11 @@ reductions of hops to the end of its warm-up, as regions did, and then spares th
 
 **Rejected.** Stopping at any rejection, which would let one liar block every other domain.
 
-**Every group with empty disks.** A child that has adopted rules, none of which the top group's log can have sent, now waits for a restore too. Its word blocks only itself.
-A new deployment on switches with an earlier one's rules looks the same, so it now needs the restore of an empty backup.
+**Failed attempt, for every group with empty disks** (833cba49). A child that had adopted rules, none of which the top group's log seemed to have sent, waited for a restore too.
+In 1 of 2,000 three-tier seeds (97101187 at b283396e), one region with old disks then waited for ever under an intact parent. `hasSentNoRule` infers the log's
+past from its present routes and labels, which is the likely mistake. A new deployment on switches with an earlier one's rules also waited. It is undone.
 
-**Limit.** If every group returns with old disks of a network that had flows, no child has a later position, and the later flows are removed as by a restore.
+**Limit.** If every group returns with empty or old disks, no child has a later position, and the later flows are removed as by a restore.
 
 **Cost.** After a new generation, a child that has lost state connects a second time. With only two children, a lying one can keep the other waiting in that case until a restore.
 

@@ -280,30 +280,6 @@ class RestoredParentTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"'', 1", "'', 8", "a=west b=west c=east d=east e=east, 1", "a=west b=west c=east d=east e=east, 8"})
-    void backupTakesOverTheFlowsAfterEveryGroupHasLostItsDisks(String regions, int domainOutageSeconds) {
-        Cluster cluster = startCluster(regions);
-        List<FlowSpec> flows = List.of(
-                createFlow(1).setBidirectional(true).build(),
-                createFlow(2).setDestination(getEndpointId("a", 1)).build());
-        putFlows(cluster, flows);
-        Group parent = cluster.getGroup(Network.PARENT_GROUP);
-        parent.saveBackup();
-        List<Group> domains = Lists.transform(TestNetworks.DOMAINS, cluster::getGroup);
-
-        for (Group group : cluster.getGroups()) {
-            group.loseDisks(false, (domains.contains(group) ? domainOutageSeconds : 1) * SECOND_NS);
-        }
-        runWithTraffic(flows);
-        runWithTraffic(flows);
-        parent.injectFault(Group.Fault.KILL, SECOND_NS, true);
-        runWithTraffic(flows);
-        restoreWithTraffic(parent, flows);
-
-        assertThat(flows).map(flow -> getRecord(cluster, flow).getState()).containsOnly(FlowState.INSTALLED);
-    }
-
-    @ParameterizedTest
     @CsvSource({"false, 1", "true, 1", "false, 4", "true, 4"})
     void regionAndAllItsDomainsLoseTheirDisks(boolean hasOldDisks, int domainOutageSeconds) {
         Cluster cluster = startCluster("a=west b=west c=east d=east e=east");

@@ -5,7 +5,6 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.LogBatch;
-import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.protocol.ChildRecord;
 import io.bulkhead.protocol.MemberLimitRecord;
 import io.bulkhead.protocol.Welcome;
@@ -14,7 +13,6 @@ import io.bulkhead.routing.BoundaryFilter;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * What each child may have seen of this group's log. A child logs the log position in its Commands, and rejects a Welcome
@@ -26,7 +24,6 @@ final class ChildRecords {
     private final BoundaryTopology topology;
     private final LogBatch batch;
     private final Counters counters;
-    private final RouteTable routes;
     private final long term;
 
     /** By child number. */
@@ -39,7 +36,6 @@ final class ChildRecords {
         topology = context.topology();
         batch = context.batch();
         counters = context.counters();
-        routes = context.routes();
         term = context.environment().getLog().getTerm();
         records = new ChildRecord[context.topology().getDomainCount()];
         for (Child child : context.children().getAll()) {
@@ -70,17 +66,6 @@ final class ChildRecords {
     /** Returns whether a rejection by {@code child} shows no loss: one is known already, or the child has accepted this leader. */
     boolean isOverridden(Child child) {
         return getMaxLogPosition(child) == Long.MAX_VALUE;
-    }
-
-    /** Returns whether {@code child} cannot have any rule from this log. */
-    boolean hasSentNoRule(Child child) {
-        // A session may have opened before the child had read its switches.
-        return (getMaxLogPosition(child) == 0 || !counters.hasIssuedRouteLabel())
-                && child.ingressFlows.stream().allMatch(flow -> flow.getEpoch() == 0)
-                && IntStream.range(0, topology.getLinkCount())
-                        .map(link -> topology.findExit(child.number, link))
-                        .allMatch(exit ->
-                                exit < 0 || routes.copyRoutesOnLink(exit ^ 1).isEmpty());
     }
 
     private long getMaxLogPosition(Child child) {

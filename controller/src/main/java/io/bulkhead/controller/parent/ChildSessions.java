@@ -52,7 +52,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             .setKind("parent_state_lost")
             .setSubject("parent")
             .setDetail(
-                    "it or its switches have seen a later log of the parent, and it takes no command until a backup of the parent is restored")
+                    "it has seen a later log of the parent, and takes no command until a backup of the parent is restored")
             .setElementCount(1)
             .build();
 
@@ -211,8 +211,10 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         Child child = peer.child;
         boolean showsLoss = !records.isOverridden(child);
         if (showsLoss && !isRegion()) {
-            awaitRestore(child);
+            child.setAlarms(List.of(STATE_LOST));
+            child.markLogRejected();
             witnesses.recordRejection(child);
+            counters.skipLostKeys(environment.getWallTimeMs());
             return;
         }
         if (showsLoss && !counters.isRecovering()) {
@@ -222,12 +224,6 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         records.overrideRejection(child, rejection.getHighestParentTerm());
         peers.remove(connection);
         connection.close("the parent has raised its term");
-    }
-
-    private void awaitRestore(Child child) {
-        child.setAlarms(List.of(STATE_LOST));
-        child.markLogRejected();
-        counters.skipLostKeys(environment.getWallTimeMs());
     }
 
     @Override
@@ -334,14 +330,6 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             return;
         }
         witnesses.recordHello(child, hello.getHasLostState());
-        if (hello.getHasLostState()
-                && !isRegion()
-                && hello.getHopsCount() + hello.getAdoptedFlowsCount() > 0
-                && records.hasSentNoRule(child)) {
-            // Every group may have empty disks. The child's word blocks only itself, so it counts as no rejection.
-            awaitRestore(child);
-            return;
-        }
         if (hello.getHasLostState()
                 && !isRegion()
                 && !records.isOverridden(child)

@@ -91,11 +91,6 @@ public final class Counters {
         return wallTimeMs * MAX_KEYS_PER_MS;
     }
 
-    /** Is also true after a restore. */
-    public boolean hasIssuedRouteLabel() {
-        return values.getRouteLabel() != 0;
-    }
-
     int getLabelCount() {
         return maxLabel + 1 - minLabel;
     }
