@@ -46,6 +46,10 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
   stayed for 30 s on a region's child with `session_flap`.
 - If the top group and every child lose their state together, [nothing shows the loss](bug-unnoticed-parent-loss.md).
 
+By reading only: `Planner.hasImpairedPathIn` rejects a move to a slow route that is within the flow's bound; what-if omits [untraced paths](bug-untraced-path-shows-drained.md);
+a full switch's loopback entry can take an installed flow's room at a restart; an absent domain may block the drains of unrelated elements after a restore.
+Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
+
 ## Lost packets
 
 - A host gets 225/256 of `bandwidth_kbps`, and a flow that queues for longer than the delay of its class loses packets at a meter. See [why](bug-meter-limits.md).
@@ -66,6 +70,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A liar's false shared SRLGs can get other members of a [diversity group](flow-rules.md) refused.
 - A flow with an endpoint in a liar's region may not [get around the liar](bug-region-keeps-liar.md) if it must leave that region and enter it again. In a sweep of small three-tier networks, 2 of 1,000 flows were still down after 15 s.
 - One domain's hidden latency [makes its whole region suspect](bug-hidden-latency-blames-region.md).
+- A released liar can [hide behind a suspect neighbour](bug-released-liar-stays-healthy.md).
 - After a release, a region that has ignored `domain` diversity is [not found](bug-wrong-legs-after-release.md).
 - `bulkhead upgrade` is untested in an external carrier's directory. The cost of a tip's third signature, of secret probes and of the faster latency audit is not measured at full size.
 
