@@ -36,6 +36,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
   if all links of two adjacent switches are slow, or a widely varying delay exceeds the bound by less than 10 ms.
 - After a loss of state, a what-if omits the [untraced paths](bug-untraced-path-shows-drained.md).
 - A [repaired path can be shut](bug-repaired-path-shut.md) for up to 0.9 s after its repair.
+- A pinned diverse flow with one cut path [takes a new path](bug-region-disk-loss-repins-flow.md) after its region loses its disks. This is a regression.
 - Avoiding a link of a switch with a [full label table](bug-full-label-table-refusal.md) also excludes legs that could share its segments, so a false refusal is possible. So it is beside an overloaded region, and for the
   capacity of failed routes while the top group is down.
 - A port that [stale paths](bug-stale-path-closes-port.md) have overbooked stays closed to a flow that fits.

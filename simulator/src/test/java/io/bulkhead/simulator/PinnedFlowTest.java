@@ -4,6 +4,7 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Link;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pinned flow returns to its own paths when they are repaired, and never takes any other. */
 class PinnedFlowTest {
@@ -149,6 +151,37 @@ class PinnedFlowTest {
         fixture.runForMs(10_000);
 
         assertThat(TestNetworks.getActiveWires(fixture.simulation, flow)).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void diverseFlowTakesNoNewPathAfterItsRegionLosesItsDisks() {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> switches = builder.addDomain("a", 2);
+        List<String> links = Stream.of(100, 200, 900)
+                .map(latencyUs ->
+                        builder.addLink(switches.get(0), switches.get(1), latencyUs, TestNetworks.WIDE_KBPS, List.of()))
+                .toList();
+        builder.addLink(switches.get(1), builder.addDomain("e", 2).get(0), 100, TestNetworks.WIDE_KBPS, List.of());
+        ContainmentFixture fixture = new ContainmentFixture(builder.build(), Map.of("a", "west", "e", "east"));
+        Simulation simulation = fixture.simulation;
+        FlowSpec flow = TestNetworks.createFlow(1, 1_000).toBuilder()
+                .setDestination(NetworkBuilder.getEndpointId("a", 1))
+                .setPinned(true)
+                .addDiversity(Diversity.LINK)
+                .build();
+        fixture.installFlow(flow);
+        Set<List<Wire>> expectedPaths = listPaths(simulation, flow);
+        simulation.fabric().setLinkCut(links.get(1), true, 0);
+        fixture.runForMs(5_000);
+        assertThat(simulation.getOperator().findState(flow.getId())).isEqualTo(FlowState.REFUSED);
+
+        simulation.cluster().getGroup("west").loseDisks(false, 100 * MILLISECOND_NS);
+        fixture.runForMs(10_000);
+        simulation.fabric().setLinkCut(links.get(1), false, 0);
+        fixture.runForMs(15_000);
+
+        assertThat(listPaths(simulation, flow)).containsExactlyInAnyOrderElementsOf(expectedPaths);
     }
 
     @Test
