@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains, diversity groups and pinned flows beside paths that their group does not know, or knows only in part. */
 class UntracedPathTest {
@@ -101,6 +102,30 @@ class UntracedPathTest {
                 .containsExactly("a");
         simulation.fabric().getSwitch(source.get(0).id()).getHost().setIsolated(false);
         assertDrainEndsBlocked(simulation, Element.Kind.SRLG, "duct");
+    }
+
+    /** The preconditions use {@code checkState}, so that their failure is not the expected one. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void knownFlowLeavesADrainedSharedSrlgBesideAnUnreadSwitch() {
+        String drained = addLink(source.get(0), source.get(2), 100, "duct");
+        String alternative = addLink(source.get(0), source.get(2), 500);
+        addLink(source.get(0), source.get(1), 100);
+        addLink(source.get(2), destination, 100);
+        addLink(transit, destination, 100, "duct");
+        Simulation simulation = startSimulation(Map.of());
+        simulation.fabric().getSwitch(source.get(1).id()).getHost().setIsolated(true);
+        simulation.cluster().getGroup("a").loseDisks(false, SECOND_NS);
+        scheduler.runFor(8 * SECOND_NS);
+        FlowSpec flow = createSpec(1).setDestination(getEndpointId("a", 2)).build();
+        simulation.getOperator().putFlow(flow);
+        scheduler.runFor(6 * SECOND_NS);
+        checkState(listActiveLinks(simulation.fabric(), flow).equals(List.of(drained)));
+
+        startDrain(simulation, Element.Kind.SRLG, "duct");
+        scheduler.runFor(25 * SECOND_NS);
+
+        assertThat(listActiveLinks(simulation.fabric(), flow)).containsExactly(alternative);
     }
 
     /** After the backup, the first member is deleted, and the second moves into its SRLG. */
