@@ -314,6 +314,18 @@ class SynchronizationTest {
     }
 
     @Test
+    void switchWithoutUnconfirmedChangesHasTheLongTimeout() {
+        DataPlane dataPlane = replica.startTerm(1);
+        replica.connections.get(1).pause();
+        dataPlane.readPortCounters(1, counters -> {});
+        flush(dataPlane, "empty");
+        replica.advanceTime(2500);
+        assertThat(replica.unavailableReasons).isEmpty();
+        replica.advanceTime(1500);
+        assertThat(replica.unavailableReasons).containsOnlyKeys(1);
+    }
+
+    @Test
     void delayCommonToAllSwitchesIsTolerated() {
         replica.startTerm(1);
         replica.connections.values().forEach(TestReplica.Connection::pause);

@@ -30,8 +30,6 @@ import org.junit.jupiter.api.Test;
 
 /** Breaks the protocol on purpose, to show that the checkers can fail. Each scenario passes without the mutation. */
 class MutationTest {
-    private static final long EXTRA_LATENCY_NS = MILLISECOND_NS;
-
     private final Scheduler scheduler = new Scheduler(1, null);
 
     private void assertCaught(DomainWrapper mutation, Consumer<Simulation> scenario, Invariant... expected) {
@@ -106,12 +104,7 @@ class MutationTest {
                 }
             }
         });
-        // Without the extra latency, the old path's last packet can arrive before the removal does.
-        Consumer<Simulation> changeSlowPath = simulation -> {
-            simulation.fabric().getWires().forEach(wire -> simulation.fabric().setExtraLatency(wire, EXTRA_LATENCY_NS));
-            changePath(simulation);
-        };
-        assertCaught(noDrain, changeSlowPath, Invariant.WHOLE_PATH);
+        assertCaught(noDrain, MutationTest::changePath, Invariant.WHOLE_PATH);
     }
 
     @Test

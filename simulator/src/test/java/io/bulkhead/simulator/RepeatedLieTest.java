@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.adversary.Behavior;
@@ -30,13 +31,13 @@ class RepeatedLieTest {
         fixture.startFlow("p", "t");
         fixture.startFlow("p", "q");
         fixture.runForMs(8_000);
-        assertThat(getMemberState(fixture, "x")).isEqualTo(TrustState.SUSPECT);
+        checkState(getMemberState(fixture, "x") == TrustState.SUSPECT);
         fixture.cluster.setLie("x", Optional.empty());
         fixture.runForMs(3_000);
         fixture.cluster.getOperator().releaseDomain("x");
         fixture.runForMs(22_000);
-        assertThat(getMemberState(fixture, "x")).isEqualTo(TrustState.HEALTHY);
-        assertThat(getMemberState(fixture, "a")).isEqualTo(TrustState.SUSPECT);
+        checkState(getMemberState(fixture, "x") == TrustState.HEALTHY);
+        checkState(getMemberState(fixture, "a") == TrustState.SUSPECT);
 
         fixture.cluster.setLie("x", lie);
         fixture.runForMs(8_000);

@@ -63,6 +63,8 @@ class RestoredParentTest {
         EMPTY_REGION
     }
 
+    private static final String NESTED_REGION = "inner:a=inner c=inner inner=outer e=outer";
+
     private final Scheduler scheduler = new Scheduler(1, null);
     private final Fabric fabric = new Fabric(scheduler, TestNetworks.createBranches(WIDE_KBPS, WIDE_KBPS));
     private final ScriptedLiar liar = new ScriptedLiar();
@@ -208,10 +210,8 @@ class RestoredParentTest {
                 "west:a=west b=west c=east d=east e=east",
                 "most:a=most b=most c=most e=most",
                 "outer:a=inner c=inner inner=outer e=outer",
-                "inner:a=inner c=inner inner=outer e=outer");
+                NESTED_REGION);
         return Lists.<Object>cartesianProduct(regions, List.of(RestoreFault.values())).stream()
-                // No deployment nests regions: see journal/bug-restore-interrupts-recreated-flow.md.
-                .filter(values -> !values.equals(List.of(regions.get(3), RestoreFault.RESTORED_REGION)))
                 .map(values -> Arguments.of(values.toArray()));
     }
 

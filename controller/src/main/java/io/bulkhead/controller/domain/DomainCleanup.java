@@ -103,9 +103,6 @@ public final class DomainCleanup {
                         .addAllFindings(stored.getFindingsList().stream()
                                 .filter(finding -> links.get(finding.getLinkNumber()))
                                 .toList())
-                        .addAllLoopbackSwitches(stored.getLoopbackSwitchesList().stream()
-                                .filter(switches::get)
-                                .toList())
                         .build());
         return cleaner.getWrites();
     }

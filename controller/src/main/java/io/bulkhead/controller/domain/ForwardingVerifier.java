@@ -28,6 +28,9 @@ final class ForwardingVerifier {
     private long round;
     private long roundStartNs;
 
+    /** The switches that have confirmed their loopback entry to this leader. */
+    private final BitSet loopbackSwitches = new BitSet();
+
     ForwardingVerifier(DomainContext context) {
         this.context = context;
         roundStartNs = context.environment.getTimeNs();
@@ -54,23 +57,19 @@ final class ForwardingVerifier {
     }
 
     private boolean canReturnTokens(int switchNumber) {
-        return !context.interior.network.isSwitchFenced(switchNumber)
-                && context.linkVerifier.findingLog.hasLoopbackEntry(switchNumber);
+        return !context.interior.network.isSwitchFenced(switchNumber) && loopbackSwitches.get(switchNumber);
     }
 
-    /** A ready switch has confirmed each entry that it has not rejected. Any other keeps its logged state. */
+    /** A ready switch has confirmed each entry that it has not rejected. Any other keeps its last known state. */
     private void recordLoopbackEntries() {
-        LinkFindingLog log = context.linkVerifier.findingLog;
-        BitSet loopbackSwitches = new BitSet();
         for (SwitchEntry entry : context.interior.inventory.getSwitchesList()) {
             int number = entry.getNumber();
-            if ((context.interior.network.isSwitchReady(number) || log.hasLoopbackEntry(number))
-                    && context.switchResources.getCapacity(number).rejectedRules().stream()
-                            .noneMatch(rule -> rule.id() instanceof LoopbackId)) {
-                loopbackSwitches.set(number);
-            }
+            loopbackSwitches.set(
+                    number,
+                    (context.interior.network.isSwitchReady(number) || loopbackSwitches.get(number))
+                            && context.switchResources.getCapacity(number).rejectedRules().stream()
+                                    .noneMatch(rule -> rule.id() instanceof LoopbackId));
         }
-        log.setLoopbackSwitches(loopbackSwitches);
     }
 
     /** A round counts only if a sender confirms its token within it, so a stalled control channel proves nothing. */

@@ -4,7 +4,6 @@ import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LINK_FINDIN
 
 import io.bulkhead.controller.Environment;
 import io.bulkhead.replication.StoreContents;
-import java.util.BitSet;
 import java.util.List;
 
 /** Passes the verdicts about lossy and slow links to the next leader, which would need minutes to reach them again. */
@@ -12,9 +11,6 @@ final class LinkFindingLog {
     private final List<LinkDirection> directions;
     private final Environment environment;
     private StoredLinkFindings loggedFindings = StoredLinkFindings.getDefaultInstance();
-
-    /** The switches that have confirmed their loopback entry. The next leader cannot ask one that is disconnected. */
-    private BitSet loopbackSwitches = new BitSet();
 
     LinkFindingLog(List<LinkDirection> directions, Environment environment) {
         this.directions = directions;
@@ -25,7 +21,6 @@ final class LinkFindingLog {
     void restore(StoreContents store) {
         StoreTables.readTable(store, DOMAIN_TABLE_LINK_FINDINGS, StoredLinkFindings.parser())
                 .forEach(stored -> loggedFindings = stored);
-        loggedFindings.getLoopbackSwitchesList().forEach(loopbackSwitches::set);
         for (StoredLinkFinding finding : loggedFindings.getFindingsList()) {
             for (LinkDirection direction : directions) {
                 if (direction.linkNumber == finding.getLinkNumber()
@@ -36,24 +31,12 @@ final class LinkFindingLog {
         }
     }
 
-    boolean hasLoopbackEntry(int switchNumber) {
-        return loopbackSwitches.get(switchNumber);
-    }
-
-    void setLoopbackSwitches(BitSet switchNumbers) {
-        if (!switchNumbers.equals(loopbackSwitches)) {
-            loopbackSwitches = switchNumbers;
-            writeChanges();
-        }
-    }
-
     void writeChanges() {
         StoredLinkFindings.Builder builder = StoredLinkFindings.newBuilder();
         directions.stream()
                 .filter(LinkDirection::isImpaired)
                 .map(LinkDirection::createFinding)
                 .forEach(builder::addFindings);
-        loopbackSwitches.stream().forEach(builder::addLoopbackSwitches);
         StoredLinkFindings findings = builder.build();
         if (!findings.equals(loggedFindings)) {
             loggedFindings = findings;

@@ -1,7 +1,9 @@
 package io.bulkhead.lab.judge;
 
 import static io.bulkhead.lab.judge.Tolerances.NEVER;
+import static java.util.Objects.requireNonNull;
 
+import io.bulkhead.lab.evidence.RequestRecord;
 import io.bulkhead.lab.flat.FlatNetwork;
 import io.bulkhead.lab.flat.FlatSearch;
 import io.bulkhead.model.Diversity;
@@ -154,23 +156,29 @@ final class RefusalCheck {
                 isUsable = isUsable.and(createGroupTest(history, flow, fromUs, toUs));
             }
             if (flow.getPinned()) {
-                isUsable = isUsable.and(createPinTest(history, toUs));
+                RequestRecord request =
+                        requireNonNull(history.findRequest(requireNonNull(history.findStateAt(stateUs))));
+                isUsable = isUsable.and(createPinTest(history, flow, isUsable, request.sentUs(), toUs));
             }
             return new Verdict(history, search.findPaths(flow, isUsable, budget));
         });
     }
 
-    /** Tests whether a pinned flow may take an arc. Once it has had paths, it returns only to its last full set of them. */
-    private static IntPredicate createPinTest(FlowHistory history, long timeUs) {
+    /** Tests whether a pinned flow may take an arc. Once its revision has had paths, it returns only to its last full set of them. */
+    private static IntPredicate createPinTest(
+            FlowHistory history, FlowSpec flow, IntPredicate isUsable, long requestUs, long timeUs) {
         List<TracedPath> paths = List.of();
         for (TableState table : history.getTables()) {
-            if (table.startUs() <= timeUs && table.getPaths().size() >= paths.size()) {
+            if (table.overlaps(requestUs, timeUs) && table.getPaths().size() >= paths.size()) {
                 paths = table.getPaths();
             }
         }
         IntSet arcs = new IntOpenHashSet();
         paths.forEach(path -> arcs.addAll(IntList.of(path.arcs())));
-        return arc -> arcs.isEmpty() || arcs.contains(arc);
+        boolean lacksPartner = flow.getDiversityCount() > 0
+                && paths.size() == 1
+                && arcs.intStream().allMatch(isUsable);
+        return arc -> lacksPartner || arcs.isEmpty() || arcs.contains(arc);
     }
 
     /** Tests whether an arc has room for {@code flow}, which may use the reservations of {@code direction}. */

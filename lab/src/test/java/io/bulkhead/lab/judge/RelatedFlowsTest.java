@@ -10,6 +10,7 @@ import static io.bulkhead.model.FlowState.INSTALLED;
 import static io.bulkhead.model.FlowState.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import org.junit.jupiter.api.Test;
 
@@ -124,6 +125,28 @@ class RelatedFlowsTest {
                 .change("g", 2000, 2, createMember("g").clearDiversityGroup())
                 .setState("g", 2100, 2, INSTALLED)
                 .setState("g", END_MS, 2, INSTALLED);
+
+        assertThat(run.judge().getViolationCounts()).containsKey(Violation.FALSE_REFUSAL);
+    }
+
+    @Test
+    void catchesRefusalOfANewRevisionOfAPinnedFlow() {
+        run.install(createFlow("f").setPinned(true), VIA_A, null)
+                .cut(5000, "at")
+                .setState("f", 5100, 1, REFUSED)
+                .setPaths("f", 5200, null, null)
+                .change("f", 6000, 2, createFlow("f").setPinned(true).setPriority(7))
+                .setState("f", 6100, 2, REFUSED)
+                .setState("f", END_MS, 2, REFUSED);
+
+        assertThat(run.judge().getViolationCounts()).containsKey(Violation.FALSE_REFUSAL);
+    }
+
+    @Test
+    void catchesRefusalOfAPinnedFlowThatNeverHadAStandby() {
+        run.install(createFlow("f").setPinned(true).addDiversity(Diversity.LINK), VIA_A, null)
+                .setState("f", 100, 1, REFUSED)
+                .setState("f", END_MS, 1, REFUSED);
 
         assertThat(run.judge().getViolationCounts()).containsKey(Violation.FALSE_REFUSAL);
     }

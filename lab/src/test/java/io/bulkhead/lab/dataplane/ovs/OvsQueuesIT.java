@@ -110,9 +110,10 @@ class OvsQueuesIT {
         Optional<String> missingPrerequisite = OvsNetwork.findMissingPrerequisite();
         assumeTrue(missingPrerequisite.isEmpty(), () -> "Skipped: " + missingPrerequisite.orElseThrow());
         try (OvsTopology topology = OvsTopology.build(NETWORK, directory);
-                BridgeWire wire = new BridgeWire(topology.getManagementSocket(0));
                 PacketSocket sender = PacketSocket.openSender(topology.getHostNamespace(0));
-                PacketSocket capture = PacketSocket.openCapture(topology.getDomainNamespace(0))) {
+                PacketSocket capture = PacketSocket.openCapture(topology.getDomainNamespace(0));
+                // Last, because Open vSwitch waits only a second for the hello.
+                BridgeWire wire = new BridgeWire(topology.getManagementSocket(0))) {
             DrivenSwitch bridge = new DrivenSwitch(INVENTORY, wire);
             DataPlane dataPlane = bridge.openDataPlane();
             putFlow(dataPlane, BULK_PORT, bulkPriority);
