@@ -17,4 +17,4 @@ an absent child and a new leader. A region that has lost state too takes the for
 **Tests.** `RestoredParentTest.restoreInterruptsNoRecreatedFlowOfARegion` and `parentWithoutABackupTakesOverTheFlowsThatArePutAgain`.
 
 **Limit.** Only the simulator nests regions. There, packets are still lost if the top group and an inner region are restored together, and the outer
-one is not. By reading, the outer one has deleted the backup's key at the inner one before the top group assigns it. The test omits that case.
+one is not. By reading, the outer one has deleted the backup's key at the inner one before the top group assigns it. `restoreOfANestedRegionInterruptsNoRecreatedFlow` is expected to fail; 4 of 10 seeds show the loss.

@@ -14,7 +14,8 @@ reductions of hops to the end of its warm-up, as regions did, and then spares th
 
 **Failed attempt, for every group with empty disks** (833cba49). A child that had adopted rules, none of which the top group's log seemed to have sent, waited for a restore too.
 In 1 of 2,000 three-tier seeds (97101187 at b283396e), one region with old disks then waited for ever under an intact parent. `hasSentNoRule` infers the log's
-past from its present routes and labels, which is the likely mistake. A new deployment on switches with an earlier one's rules also waited. It is undone.
+past from its present routes and labels, which is the likely mistake. A new deployment on switches with an earlier one's rules also waited.
+A model-made tester showed that it was incomplete too: one new flow from a domain that returns late made that domain lose its other flows. It is undone.
 
 **Limit.** If every group returns with empty or old disks, no child has a later position, and the later flows are removed as by a restore.
 

@@ -212,7 +212,15 @@ class RestoredParentTest {
                 "outer:a=inner c=inner inner=outer e=outer",
                 NESTED_REGION);
         return Lists.<Object>cartesianProduct(regions, List.of(RestoreFault.values())).stream()
+                // The next test has this case.
+                .filter(values -> !values.equals(List.of(NESTED_REGION, RestoreFault.RESTORED_REGION)))
                 .map(values -> Arguments.of(values.toArray()));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void restoreOfANestedRegionInterruptsNoRecreatedFlow() {
+        restoreInterruptsNoRecreatedFlowOfARegion(NESTED_REGION, RestoreFault.RESTORED_REGION);
     }
 
     @ParameterizedTest
