@@ -85,7 +85,9 @@ final class HostPrograms implements AutoCloseable {
 
         /** Returns the numbers of the lines that have arrived, in their order of arrival. */
         List<Integer> readReceivedNumbers() throws IOException {
-            return Files.readAllLines(receivedFile).stream()
+            // readAllLines would split a line that the receiver completes during the read.
+            return Files.readString(receivedFile)
+                    .lines()
                     .filter(line -> line.endsWith("."))
                     .map(line -> Integer.parseInt(line, 0, LINE_LENGTH - 2, 10))
                     .toList();
