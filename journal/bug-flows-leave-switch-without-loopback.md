@@ -7,14 +7,26 @@ if the switch's full label table had rejected the entry.
 
 **Cause.** A leader assumed that a switch had the entry unless that leader had seen its rejection.
 
-**Fix.** A leader checks only the switches that have confirmed the entry to it.
+**Fix.** The domain logs which switches have confirmed the entry, and a leader checks only those. A domain without legs adds the records to its next append, so a first start has no extra commit.
 
-**Failed attempt.** Logging that set also covered a new leader, but the extra write shifted every simulated schedule. At a8659207, which has it, these fail and are not traced:
+**Earlier attempts.** A set in the leader's memory left the flows on a switch that was disconnected since before a failover. A separate append at each start
+shifted every simulated schedule. At a8659207, which has it, these fail and are not traced:
 the set-up of two `LiarRecoveryTest` cases, and seed 16 with four tiers (a flow that could avoid the liars is refused for 30 s). That seed probably shows a fault that is still there.
 `RegionAvoidanceTest.flowLeavesAndEntersTheRegionOfItsDestination` passed there, so its fault depends on the schedule.
 
-**Cost.** A switch that has been disconnected since before a failover keeps its flows, as `unknown`, even if it loses its tables.
+**Cost.** One record for each switch, in a new table. A switch that never confirmed the entry keeps its flows, as `unknown`, even if it loses its tables.
 
-**Not reproduced.** By reading, a restarted switch gets the entry before its segments. If it had rejected the entry, the entry can then take an installed segment's capacity.
+**Tests.** In `InteriorVerificationTest`: `flowsStayOnADisconnectedSwitchWithoutALoopbackEntry` and `newLeaderMovesFlowsOffADisconnectedSwitchWithoutTables`.
 
-**Tests.** In `InteriorVerificationTest`: `flowsStayOnADisconnectedSwitchWithoutALoopbackEntry`, and `newLeaderMovesFlowsOffADisconnectedSwitchWithoutTables`, which is expected to fail.
+## Optional rules displaced a full switch's flows at its restart
+
+**Found by** reading, and reproduced with the software switch.
+
+**Cause.** A synchronization wrote the rules in the order of their creation. So an empty switch got the loopback entry, the samples and their meters first, although it had
+rejected them before, and then rejected an installed segment or hop.
+
+**Fix.** The rules without which flows still forward are written last, and get their meter IDs last.
+
+**Cost.** A switch whose tables have shrunk loses its queue entries and counters before any flow.
+
+**Tests.** In `TableCapacityTest`: `optionalEntriesDisplaceNoSegmentAfterRestart` and `optionalMetersDisplaceNoHopAfterRestart`.

@@ -17,10 +17,16 @@ import io.bulkhead.openflow.RuleId.SegmentId;
 import io.bulkhead.openflow.SwitchCapacity.RejectedRule;
 import io.bulkhead.openflow.TestFrames.Label;
 import io.bulkhead.softswitch.core.SwitchLimits;
+import io.bulkhead.softswitch.pipeline.Messages;
+import io.bulkhead.softswitch.pipeline.SwitchTables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.projectfloodlight.openflow.types.TableId;
 
 class TableCapacityTest {
     private static final int MAX_ENTRY_COUNT = 60;
@@ -115,6 +121,47 @@ class TableCapacityTest {
 
         assertThat(flush(LAST)).isEmpty();
         assertThat(isForwarded(100)).isFalse();
+    }
+
+    /** The desired state exceeds the switch's capacity by {@code excessCount} entries, as after an upgrade that added some. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "0, 3"})
+    void optionalEntriesDisplaceNoSegmentAfterRestart(int switchNumber, int excessCount) throws Exception {
+        int excessLabel = fillTables(switchNumber);
+        replica.disconnect(switchNumber);
+        for (int label = excessLabel; label < excessLabel + excessCount; label++) {
+            dataPlane.putSegment(switchNumber, label, NO_LABEL, 1);
+        }
+
+        assertThat(reconnectWithEmptyTables(switchNumber))
+                .hasSize(excessCount)
+                .noneMatch(rule -> rule.id() instanceof SegmentId);
+    }
+
+    @Test
+    void optionalMetersDisplaceNoHopAfterRestart() throws Exception {
+        replica.disconnect(FIRST);
+        int endLabel = 100 + FREE_METER_COUNT + 2;
+        IntStream.range(100, endLabel).forEach(this::putHop);
+
+        assertThat(reconnectWithEmptyTables(FIRST))
+                .extracting(RejectedRule::id)
+                .containsExactly(new RuleId.FragmentSampleId(), new RuleId.StrayTokenSampleId());
+        assertThat(IntStream.range(100, endLabel)).allMatch(this::isForwarded);
+    }
+
+    /** Returns the rules that the switch rejects. */
+    private List<RejectedRule> reconnectWithEmptyTables(int switchNumber) throws Exception {
+        dataPlane.flush(() -> {});
+        SwitchTables tables = domain.switches.get(switchNumber).getTables();
+        tables.applyChange(
+                Messages.encode(Messages.FACTORY
+                        .buildFlowDelete()
+                        .setTableId(TableId.ALL)
+                        .build()),
+                0);
+        replica.connect(switchNumber);
+        return getCapacity(switchNumber).rejectedRules();
     }
 
     @Test

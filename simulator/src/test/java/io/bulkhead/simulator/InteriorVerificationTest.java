@@ -287,7 +287,6 @@ class InteriorVerificationTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void newLeaderMovesFlowsOffADisconnectedSwitchWithoutTables() {
         startCluster(false);
         disconnectAndClearSwitch("a1");

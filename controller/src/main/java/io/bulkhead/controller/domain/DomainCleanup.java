@@ -6,6 +6,7 @@ import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_INGRESSES;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_INGRESSES_VALUE;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LEGS_VALUE;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LINK_FINDINGS_VALUE;
+import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LOOPBACK_ENTRIES_VALUE;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_PINNED_LEGS_VALUE;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REMOVALS_VALUE;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REQUESTS;
@@ -91,6 +92,7 @@ public final class DomainCleanup {
         cleaner.cleanTable(
                 DOMAIN_TABLE_REMOVALS_VALUE, StoredRemoval.parser(), (key, removal) -> cleanRemoval(removal));
         cleaner.deleteKeys(DOMAIN_TABLE_FENCES_VALUE, number -> !switches.get((int) number));
+        cleaner.deleteKeys(DOMAIN_TABLE_LOOPBACK_ENTRIES_VALUE, number -> !switches.get((int) number));
         cleaner.deleteKeys(DOMAIN_TABLE_UNREAD_SWITCHES_VALUE, number -> !switches.get((int) number));
         cleaner.cleanTable(
                 DOMAIN_TABLE_PINNED_LEGS_VALUE,

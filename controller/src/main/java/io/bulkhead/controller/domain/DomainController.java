@@ -68,6 +68,7 @@ public final class DomainController implements Controller {
         context.drains.restore(store);
         context.holds.pinnedLegs.restore(store);
         context.linkVerifier.findingLog.restore(store);
+        context.forwardingVerifier.restore(store);
         context.legs.restore(store);
         hops.restore(store);
         flows.restore(store);

@@ -1,7 +1,10 @@
 package io.bulkhead.controller.domain;
 
+import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LOOPBACK_ENTRIES;
+
 import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.openflow.RuleId.LoopbackId;
+import io.bulkhead.replication.StoreContents;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.BitSet;
@@ -28,12 +31,17 @@ final class ForwardingVerifier {
     private long round;
     private long roundStartNs;
 
-    /** The switches that have confirmed their loopback entry to this leader. */
+    /** The switches that have confirmed their loopback entry. It is logged, since a new leader cannot read a disconnected switch. */
     private final BitSet loopbackSwitches = new BitSet();
 
     ForwardingVerifier(DomainContext context) {
         this.context = context;
         roundStartNs = context.environment.getTimeNs();
+    }
+
+    void restore(StoreContents store) {
+        StoreTables.readTable(store, DOMAIN_TABLE_LOOPBACK_ENTRIES, StoredLoopbackEntry.parser())
+                .forEach(stored -> loopbackSwitches.set(stored.getSwitchNumber()));
     }
 
     /** Sends a token across each link that leads to one of {@code disconnectedSwitches}, if a round is due. */
@@ -62,13 +70,24 @@ final class ForwardingVerifier {
 
     /** A ready switch has confirmed each entry that it has not rejected. Any other keeps its last known state. */
     private void recordLoopbackEntries() {
+        boolean hasChanges = false;
         for (SwitchEntry entry : context.interior.inventory.getSwitchesList()) {
             int number = entry.getNumber();
-            loopbackSwitches.set(
-                    number,
-                    (context.interior.network.isSwitchReady(number) || loopbackSwitches.get(number))
-                            && context.switchResources.getCapacity(number).rejectedRules().stream()
-                                    .noneMatch(rule -> rule.id() instanceof LoopbackId));
+            boolean hasEntry = (context.interior.network.isSwitchReady(number) || loopbackSwitches.get(number))
+                    && context.switchResources.getCapacity(number).rejectedRules().stream()
+                            .noneMatch(rule -> rule.id() instanceof LoopbackId);
+            if (hasEntry != loopbackSwitches.get(number)) {
+                loopbackSwitches.set(number, hasEntry);
+                StoredLoopbackEntry stored =
+                        StoredLoopbackEntry.newBuilder().setSwitchNumber(number).build();
+                context.generations.deferWrite(
+                        StoreTables.createWrite(DOMAIN_TABLE_LOOPBACK_ENTRIES, number, hasEntry ? stored : null));
+                hasChanges = true;
+            }
+        }
+        // The records concern only legs, and the batch of the first leg includes them.
+        if (hasChanges && context.legs.getLegCount() > 0) {
+            context.generations.appendDeferredWrites();
         }
     }
 

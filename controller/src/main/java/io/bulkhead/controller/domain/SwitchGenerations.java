@@ -192,6 +192,15 @@ final class SwitchGenerations {
         dataPlane.flush(onDone);
     }
 
+    /** Adds {@code write} to the next append. */
+    void deferWrite(Write write) {
+        writes.add(write);
+    }
+
+    void appendDeferredWrites() {
+        log.append(takeWrites(), () -> {});
+    }
+
     private List<Write> takeWrites() {
         List<Write> taken = writes;
         writes = new ArrayList<>();

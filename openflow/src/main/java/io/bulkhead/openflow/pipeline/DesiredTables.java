@@ -39,6 +39,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The flow entries and meters that one switch should have. Changes are staged until {@link #commit}. */
@@ -283,7 +284,7 @@ public final class DesiredTables {
                 .toArray();
         int reusedCount = missingIdCount - meterIds.listFreeIds(missingIdCount).length;
         Arrays.stream(obsoleteIds).limit(reusedCount).forEach(meterIds::release);
-        rules.getCommitted().forEach(this::assignMeterId);
+        forEachByImportance(this::assignMeterId);
         Arrays.stream(obsoleteIds).skip(reusedCount).forEach(meterIds::release);
     }
 
@@ -291,9 +292,9 @@ public final class DesiredTables {
     public Difference compareWith(List<byte[]> actualEntries, List<byte[]> actualMeters) {
         Difference difference = new Difference(actualEntries, actualMeters);
         pipeline.compileFixedState(entry -> difference.expectEntry(entry, false), difference::expectMeter);
-        for (Rule rule : rules.getCommitted().values()) {
+        forEachByImportance((key, rule) -> {
             if (rule.lacksMeterId()) {
-                continue;
+                return;
             }
             if (rule.meter != null) {
                 difference.expectMeter(rule.createMeterMessage());
@@ -302,8 +303,19 @@ public final class DesiredTables {
                     rule.createEntryMessage(),
                     rule.isMetered()
                             && !(rule.id instanceof FragmentSampleId || rule.id instanceof StrayTokenSampleId));
-        }
+        });
         return difference;
+    }
+
+    /** Visits the optional rules last, so that they take no capacity from the flows of a full switch that has restarted. */
+    private void forEachByImportance(BiConsumer<Long, Rule> action) {
+        for (boolean isOptional : List.of(false, true)) {
+            rules.getCommitted().forEach((key, rule) -> {
+                if (rule.isOptional() == isOptional) {
+                    action.accept(key, rule);
+                }
+            });
+        }
     }
 
     /** Returns the cookies of the active ingress entries among {@code actualEntries}. */

@@ -41,12 +41,11 @@ public final class Difference {
         return unmatchedEntries.values().stream().anyMatch(Pipeline::isSegment);
     }
 
-    /** Returns the additions of segments, after those of the fixed rules and the loopback entry, whose capacity they must not take. */
+    /** Returns the additions of segments, after those of the fixed rules, whose capacity they must not take. */
     public ChangeSet toSegmentChanges() {
         ChangeSet changes = new ChangeSet();
         changes.meterWrites.addAll(absentFixedRules.meterWrites);
         changes.entryWrites.addAll(absentFixedRules.entryWrites);
-        missingEntries.stream().filter(Pipeline::isLoopback).forEach(changes.entryWrites::add);
         missingEntries.stream().filter(Pipeline::isSegment).forEach(changes.entryWrites::add);
         return changes;
     }

@@ -83,10 +83,6 @@ final class Pipeline {
                 .equals(Difference.getIdentity(matchLabel(label, false).drop()));
     }
 
-    static boolean isLoopback(byte[] entry) {
-        return Field.MPLS_LABEL.findValue(entry, FlowMods.MATCH_OFFSET) == Frames.LOOPBACK_TOKEN_LABEL;
-    }
-
     /** Compiles the entries and meters that depend only on the inventory. */
     void compileFixedState(Consumer<byte[]> entries, Consumer<byte[]> meters) {
         // Other entries match a tagged frame by its inner EtherType, and the tag could choose its queue.

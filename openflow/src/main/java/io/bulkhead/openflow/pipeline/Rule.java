@@ -56,6 +56,13 @@ final class Rule {
         return meter == null && id instanceof RuleId.IngressId;
     }
 
+    /** Returns whether flows are forwarded without the rule. */
+    boolean isOptional() {
+        return id instanceof RuleId.InteriorPortId port
+                ? port.queueId() != 0
+                : !(id instanceof RuleId.SegmentId || id instanceof RuleId.HopId || id instanceof RuleId.IngressId);
+    }
+
     boolean isMetered() {
         return meter != null || isStandby();
     }
