@@ -8,6 +8,8 @@
 
 **Fix.** The readings directly before and after a modification count them too. In a rerun of the tester's case, all five flows showed the cause.
 
-**Cost.** No further request. A large batch of modifications is still not read until the leader has seen that switch restart a counter, so it can hide up to 2 s of drops.
+A batch of more than 16 modifications was still not read until the leader had seen that switch restart a counter. A flow's meter is now read in a batch of any size.
 
-**Test.** `MeterHealthTest.rateChangeHidesNoMeterDrops`.
+**Cost.** Two requests for each flow's meter in such a batch. A reroute modifies only hops' meters. At most 16,384 requests are open at one switch, so a batch of over 8,192 is not read.
+
+**Tests.** In `MeterHealthTest`: `rateChangeHidesNoMeterDrops` and `largeBatchOfRateChangesHidesNoMeterDrops`.

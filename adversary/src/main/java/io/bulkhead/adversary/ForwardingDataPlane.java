@@ -62,6 +62,11 @@ public class ForwardingDataPlane implements DataPlane {
     }
 
     @Override
+    public void restoreDropCount(FlowMatch match, long dropCount) {
+        delegate.restoreDropCount(match, dropCount);
+    }
+
+    @Override
     public void setPortBlocked(int switchNumber, int switchPort, boolean isBlocked) {
         delegate.setPortBlocked(switchNumber, switchPort, isBlocked);
     }

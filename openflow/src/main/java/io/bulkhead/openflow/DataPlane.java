@@ -130,6 +130,9 @@ public interface DataPlane {
 
     void removeIngress(FlowMatch match);
 
+    /** Sets the count of dropped packets with which the first reading of a flow's meter is compared. */
+    void restoreDropCount(FlowMatch match, long dropCount);
+
     /** Drops, or admits again, the packets that arrive at an interior port. */
     void setPortBlocked(int switchNumber, int switchPort, boolean isBlocked);
 
@@ -256,8 +259,8 @@ public interface DataPlane {
         /** A host has sent a fragmented datagram. It belongs to the first of {@code matches} that a flow has, if any. */
         default void onFragmentDropped(List<FlowMatch> matches) {}
 
-        /** The meter of this flow has dropped packets since its previous reading. */
-        default void onMeterExceeded(FlowMatch match) {}
+        /** The meter of this flow has dropped packets since its previous reading, or its {@code dropCount} has restarted or is read for the first time. */
+        default void onDropCountChanged(FlowMatch match, long dropCount, boolean hasNewDrops) {}
 
         /** A periodic audit has ended. The driver repairs a difference by itself, and then audits the switch again. */
         default void onTablesAudited(int switchNumber, AuditResult result) {}

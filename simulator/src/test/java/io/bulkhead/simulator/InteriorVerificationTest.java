@@ -445,6 +445,19 @@ class InteriorVerificationTest {
         assertThat(listPaths()).isEqualTo(paths);
     }
 
+    @Test
+    void failoverHidesNoFragments() {
+        startCluster(false);
+        sendFirstFragment(REMOTE);
+        runSeconds(2);
+
+        failOverAllGroups();
+        assertHealth(REMOTE, Level.DEGRADED, Cause.FRAGMENTS_DROPPED);
+
+        runSeconds(50);
+        assertAllFlowsAreHealthy();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 160})
     void flowLeavesALinkThatIsSlightlyTooSlow(int earlierExcessMs) {

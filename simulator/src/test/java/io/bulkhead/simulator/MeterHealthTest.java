@@ -9,12 +9,14 @@ import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.runtime.Conditions;
+import io.bulkhead.simulator.runtime.Host;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each host sends 51.2 kbit/s, which is within its flow's bandwidth, but needs 59 kbit/s with the room for labels. */
 class MeterHealthTest {
@@ -67,9 +69,7 @@ class MeterHealthTest {
         assertThat(getCause(fixture, continuing)).isEqualTo(Cause.METER_EXCEEDED);
     }
 
-    /** The time of a drop is only in the leader's memory. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void failoverHidesNoMeterDrops() {
         ChainFixture fixture = new ChainFixture(CHAIN);
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 65_000);
@@ -80,6 +80,73 @@ class MeterHealthTest {
         fixture.runForMs(12_000);
 
         assertThat(getCause(fixture, flow)).isEqualTo(Cause.METER_EXCEEDED);
+        fixture.runForMs(48_000);
+        assertThat(getCause(fixture, flow)).isEqualTo(Cause.NONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dropsWithoutALeaderAreReported(boolean hasEarlierDrops) {
+        ChainFixture fixture = new ChainFixture(CHAIN);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 3_000);
+        if (hasEarlierDrops) {
+            sendExcessBurst(fixture, flow);
+        }
+        fixture.runForMs(70_000);
+        assertThat(getCause(fixture, flow)).isEqualTo(Cause.NONE);
+
+        fixture.cluster.getGroup("a").injectFault(Group.Fault.KILL, 1_000 * ChainFixture.MS, true);
+        sendExcessBurst(fixture, flow);
+        fixture.runForMs(12_000);
+
+        assertThat(getCause(fixture, flow)).isEqualTo(Cause.METER_EXCEEDED);
+    }
+
+    @Test
+    void dropsAtADisconnectedSwitchAreReported() {
+        ChainFixture fixture = new ChainFixture(CHAIN);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 5_000);
+        Host ingress = fixture.fabric.getEndpointSwitch(flow.getSource()).getHost();
+        ingress.setIsolated(true);
+        fixture.runForMs(65_000);
+
+        sendExcessBurst(fixture, flow);
+        ingress.setIsolated(false);
+        fixture.runForMs(20_000);
+
+        assertThat(getCause(fixture, flow)).isEqualTo(Cause.METER_EXCEEDED);
+    }
+
+    @Test
+    void lossOfDisksReportsNoOldDrops() {
+        ChainFixture fixture = new ChainFixture(CHAIN);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 3_000);
+        sendExcessBurst(fixture, flow);
+        fixture.runForMs(70_000);
+
+        fixture.cluster.getGroup("a").loseDisks(false, 1_000 * ChainFixture.MS);
+        fixture.runForMs(15_000);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(Level.OK);
+
+        fixture.cluster.getGroup("a").injectFault(Group.Fault.KILL, 1_000 * ChainFixture.MS, true);
+        fixture.runForMs(12_000);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(Level.OK);
+    }
+
+    @Test
+    void largeBatchOfRateChangesHidesNoMeterDrops() {
+        ChainFixture fixture = new ChainFixture(CHAIN);
+        fixture.fabric.getSwitches().forEach(node -> node.getTables().enableMeterCounterRestarts());
+        List<FlowSpec> flows = IntStream.range(0, 100)
+                .mapToObj(index -> fixture.putFlow(fixture.createFlow("a", "e"), 0))
+                .toList();
+        fixture.runForMs(3_000);
+
+        flows.forEach(flow -> sendExcessBurst(fixture, flow));
+        flows.forEach(flow -> fixture.putFlow(flow.toBuilder().setBandwidthKbps(110), 0));
+        fixture.runForMs(7_000);
+
+        assertThat(flows).allMatch(flow -> getCause(fixture, flow) == Cause.METER_EXCEEDED);
     }
 
     @Test

@@ -72,6 +72,7 @@ public final class DomainController implements Controller {
         context.legs.restore(store);
         hops.restore(store);
         flows.restore(store);
+        flows.drops.restore(store, dataPlane, context.generations);
         activator.restore(store);
         parent.restore(store);
         failures = new PathFailures(context, resources, flows);

@@ -121,9 +121,9 @@ final class FindingCollector {
     }
 
     private void addIngressDrops(Findings.Builder findings) {
-        long nowNs = context.environment.getTimeNs();
-        addDegradedFlows(findings, FlowHealth.Cause.METER_EXCEEDED, context.switchFindings.pruneMeterDrops(nowNs));
-        addDegradedFlows(findings, FlowHealth.Cause.FRAGMENTS_DROPPED, context.switchFindings.pruneFragments(nowNs));
+        flows.drops.writeChanges();
+        addDegradedFlows(findings, FlowHealth.Cause.METER_EXCEEDED, flows.drops.listMeterDrops());
+        addDegradedFlows(findings, FlowHealth.Cause.FRAGMENTS_DROPPED, flows.drops.listFragmentDrops());
     }
 
     private void addDegradedFlows(

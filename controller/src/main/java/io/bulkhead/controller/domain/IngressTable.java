@@ -48,6 +48,7 @@ final class IngressTable {
     private final StatusReporter statuses;
     private final PathResources resources;
     final RemovalTable removals;
+    final IngressDrops drops;
     private final Consumer<IngressFlow> changeListener;
     private final Long2ObjectMap<IngressFlow> flows = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<Long2ObjectMap<IngressFlow>> flowsBySwitch = new Int2ObjectOpenHashMap<>();
@@ -64,6 +65,7 @@ final class IngressTable {
         statuses = new StatusReporter(context, this::markDirty);
         this.resources = resources;
         removals = new RemovalTable(context, resources);
+        drops = new IngressDrops(context.environment, this);
         this.changeListener = changeListener;
     }
 

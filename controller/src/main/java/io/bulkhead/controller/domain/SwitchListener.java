@@ -101,14 +101,14 @@ final class SwitchListener implements DataPlane.Listener {
                 .map(flows::findFlow)
                 .filter(Objects::nonNull)
                 .findFirst()
-                .ifPresent(flow -> context.switchFindings.recordFragment(flow, context.environment.getTimeNs()));
+                .ifPresent(flows.drops::recordFragment);
     }
 
     @Override
-    public void onMeterExceeded(DataPlane.FlowMatch match) {
+    public void onDropCountChanged(DataPlane.FlowMatch match, long dropCount, boolean hasNewDrops) {
         IngressFlow flow = flows.findFlow(match);
         if (flow != null) {
-            context.switchFindings.recordMeterDrop(flow, context.environment.getTimeNs());
+            flows.drops.recordMeterReading(flow, dropCount, hasNewDrops);
         }
     }
 

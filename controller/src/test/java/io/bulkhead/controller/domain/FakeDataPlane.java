@@ -100,6 +100,9 @@ final class FakeDataPlane implements DataPlane {
     }
 
     @Override
+    public void restoreDropCount(FlowMatch match, long dropCount) {}
+
+    @Override
     public void setPortBlocked(int switchNumber, int switchPort, boolean isBlocked) {
         PortKey port = new PortKey(switchNumber, switchPort);
         assertThat(isBlocked ? blockedPorts.add(port) : blockedPorts.remove(port))

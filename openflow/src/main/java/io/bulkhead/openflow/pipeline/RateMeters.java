@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.bulkhead.model.MeterLimit;
+import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.RuleId.IngressId;
@@ -17,7 +18,9 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The {@link RateMeter} of each rule of one switch whose limit has ever changed, and their clock. */
@@ -49,7 +52,8 @@ public final class RateMeters {
 
         @Override
         public boolean isMeasurementDue() {
-            return meter.isMeasurementDue();
+            // The modification may restart the count of a flow's drops. A reroute modifies only hops' meters.
+            return rule.id instanceof IngressId || meter.isMeasurementDue();
         }
 
         @Override
@@ -58,21 +62,24 @@ public final class RateMeters {
                 trackIfTransient(key, meter);
                 isThrottleDue |= meter.isThrottleDue();
                 // A modification may restart the counters before the next periodic reading.
-                if (rule.id instanceof IngressId && !rule.isStandby()) {
-                    addIngressReading(rule, IngressUsage.readTotal(statistics));
+                if (rule.id instanceof IngressId id && !rule.isStandby()) {
+                    addIngressReading(rule, id.match(), IngressUsage.readTotal(statistics));
                 }
             });
         }
     }
 
-    /** A new leader's first reading covers a meter's whole life, and so may not show the present. */
-    private static final long MAX_READING_INTERVAL_NS = 60_000_000_000L;
+    /** Without a restored count, the first reading covers a meter's whole life, and so may not show the present. */
+    private static final long MAX_FIRST_READING_AGE_NS = 60_000_000_000L;
 
     private final StagedRules rules;
     private final TableCapacity capacity;
 
     /** The keys of the rules whose limit may change with time. */
     private final LongSet transientKeys = new LongLinkedOpenHashSet();
+
+    /** Each is removed by the first reading of its flow's meter. */
+    private final Map<FlowMatch, Long> restoredDropCounts = new HashMap<>();
 
     private long timeMs;
     private boolean hasReadSwitch;
@@ -103,27 +110,40 @@ public final class RateMeters {
      * Evaluates a periodic reading of the flows' meters.
      *
      * @param serialNumberLimit as in {@link DesiredTables#findCounter}
-     * @param onDropped receives each flow whose meter has dropped packets since its previous reading
      */
     public void addIngressReadings(
-            Long2ObjectMap<IngressUsage> totalsByMeterId, long serialNumberLimit, Consumer<FlowMatch> onDropped) {
+            Long2ObjectMap<IngressUsage> totalsByMeterId, long serialNumberLimit, DataPlane.Listener listener) {
         for (Rule rule : rules.getCommitted().values()) {
             if (rule.id instanceof IngressId id && rule.state.serialNumber < serialNumberLimit) {
-                if (!rule.isStandby()) {
-                    addIngressReading(rule, totalsByMeterId.getOrDefault(rule.state.meterId, rule.state.totalUsage));
+                IngressUsage total = totalsByMeterId.get(rule.state.meterId);
+                if (total != null && !rule.isStandby()) {
+                    addIngressReading(rule, id.match(), total);
                 }
-                if (rule.state.hasUnreportedDrops) {
+                if (rule.state.hasUnreportedDropCount) {
+                    listener.onDropCountChanged(
+                            id.match(), rule.state.totalUsage.droppedCount(), rule.state.hasUnreportedDrops);
+                    rule.state.hasUnreportedDropCount = false;
                     rule.state.hasUnreportedDrops = false;
-                    onDropped.accept(id.match());
                 }
             }
         }
     }
 
-    private static void addIngressReading(Rule rule, IngressUsage total) {
-        IngressUsage usage = total.subtract(rule.state.totalUsage);
+    public void restoreDropCount(FlowMatch match, long dropCount) {
+        restoredDropCounts.put(match, dropCount);
+    }
+
+    private void addIngressReading(Rule rule, FlowMatch match, IngressUsage total) {
+        Long restoredCount = restoredDropCounts.remove(match);
+        IngressUsage previous =
+                restoredCount == null ? rule.state.totalUsage : new IngressUsage(0, 0, restoredCount, 0);
+        boolean mayBeOld = restoredCount == null
+                && previous.equals(IngressUsage.NONE)
+                && total.durationNs() > MAX_FIRST_READING_AGE_NS;
         rule.state.totalUsage = total;
-        rule.state.hasUnreportedDrops |= usage.durationNs() <= MAX_READING_INTERVAL_NS && usage.droppedCount() > 0;
+        rule.state.hasUnreportedDrops |= !mayBeOld && total.subtract(previous).droppedCount() > 0;
+        rule.state.hasUnreportedDropCount |=
+                rule.state.hasUnreportedDrops || total.droppedCount() != previous.droppedCount();
     }
 
     /** Returns whether {@link #advanceTime} has a modification that should not wait for the next tick. */

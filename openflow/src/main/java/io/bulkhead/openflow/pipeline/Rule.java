@@ -33,6 +33,7 @@ final class Rule {
         /** The latest reading of a flow's meter. */
         IngressUsage totalUsage = IngressUsage.NONE;
 
+        boolean hasUnreportedDropCount;
         boolean hasUnreportedDrops;
     }
 

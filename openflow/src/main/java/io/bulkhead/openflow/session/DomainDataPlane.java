@@ -192,6 +192,11 @@ final class DomainDataPlane implements DataPlane {
     }
 
     @Override
+    public void restoreDropCount(FlowMatch match, long dropCount) {
+        tablesBySwitch.get(getIngressSwitch(match)).getRateMeters().restoreDropCount(match, dropCount);
+    }
+
+    @Override
     public void setPortBlocked(int switchNumber, int switchPort, boolean isBlocked) {
         editTables(switchNumber).setPortBlocked(switchPort, isBlocked);
     }

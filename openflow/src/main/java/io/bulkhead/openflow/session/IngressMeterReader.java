@@ -49,7 +49,7 @@ final class IngressMeterReader {
             }
         }
         if (Wire.isLastPart(message)) {
-            tables.getRateMeters().addIngressReadings(totalsByMeterId, serialNumberLimit, listener::onMeterExceeded);
+            tables.getRateMeters().addIngressReadings(totalsByMeterId, serialNumberLimit, listener);
             cancelRequest();
         }
         return true;
