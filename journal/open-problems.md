@@ -48,7 +48,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - If the top group and every child lose their state together, [nothing shows the loss](bug-unnoticed-parent-loss.md).
 
 By reading only: `Planner.hasImpairedPathIn` rejects a move to a slow route that is within the flow's bound; what-if omits [untraced paths](bug-untraced-path-shows-drained.md);
-a full switch's loopback entry can take an installed flow's room at a restart; an absent domain may block the drains of unrelated elements after a restore.
+an absent domain may block the drains of unrelated elements after a restore.
 Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 
 ## Lost packets
@@ -56,7 +56,6 @@ Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 - A host gets 225/256 of `bandwidth_kbps`, and a flow that queues for longer than the delay of its class loses packets at a meter. See [why](bug-meter-limits.md).
 - [Fragmented datagrams](bug-fragments-lost-while-ok.md) are dropped, and [unpadded frames](bug-unpadded-frames.md) can overload a link.
 - Meters round up, and no ledger reserves the excess: 1 kbit/s for each flow, and 2 kbit/s for each route.
-- A domain's failover [hides a meter's recent drops](bug-failover-hides-meter-drops.md), and so can [a large batch of rate changes](bug-rate-change-hides-meter-drops.md).
 - Flows do not leave a [disconnected switch](bug-disconnected-switch-shows-ok.md) that has lost only some entries, or a cut link in an [unreachable destination](bug-unreachable-destination-shows-ok.md).
 - A [backlog](bug-backlog-taken-for-loss.md) of over 750 ms fails a new route's probe. One beyond its class's delay, or in a domain without controllers, shows as loss,
   and one at a saturated link can make an honest domain `suspect`.
