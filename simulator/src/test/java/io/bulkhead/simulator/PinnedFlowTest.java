@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pinned flow returns to its own paths when they are repaired, and never takes any other. */
 class PinnedFlowTest {
@@ -153,32 +152,39 @@ class PinnedFlowTest {
         assertThat(TestNetworks.getActiveWires(fixture.simulation, flow)).isEqualTo(expected);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void diverseFlowTakesNoNewPathAfterItsRegionLosesItsDisks() {
+    @ParameterizedTest
+    @CsvSource({"a, 0", "a, 1", "b, 0", "b, 1"})
+    void diverseFlowTakesNoNewPathAfterItsRegionLosesItsDisks(String destinationDomain, int cutIndex) {
         NetworkBuilder builder = new NetworkBuilder();
-        List<Switch> switches = builder.addDomain("a", 2);
+        boolean isLocal = destinationDomain.equals("a");
+        List<Switch> switches = isLocal
+                ? builder.addDomain("a", 2)
+                : List.of(
+                        builder.addDomain("a", 1).get(0),
+                        builder.addDomain("b", 1).get(0));
         List<String> links = Stream.of(100, 200, 900)
                 .map(latencyUs ->
                         builder.addLink(switches.get(0), switches.get(1), latencyUs, TestNetworks.WIDE_KBPS, List.of()))
                 .toList();
         builder.addLink(switches.get(1), builder.addDomain("e", 2).get(0), 100, TestNetworks.WIDE_KBPS, List.of());
-        ContainmentFixture fixture = new ContainmentFixture(builder.build(), Map.of("a", "west", "e", "east"));
+        ContainmentFixture fixture = new ContainmentFixture(
+                builder.build(),
+                isLocal ? Map.of("a", "west", "e", "east") : Map.of("a", "west", "b", "west", "e", "east"));
         Simulation simulation = fixture.simulation;
         FlowSpec flow = TestNetworks.createFlow(1, 1_000).toBuilder()
-                .setDestination(NetworkBuilder.getEndpointId("a", 1))
+                .setDestination(NetworkBuilder.getEndpointId(destinationDomain, isLocal ? 1 : 0))
                 .setPinned(true)
                 .addDiversity(Diversity.LINK)
                 .build();
         fixture.installFlow(flow);
         Set<List<Wire>> expectedPaths = listPaths(simulation, flow);
-        simulation.fabric().setLinkCut(links.get(1), true, 0);
+        simulation.fabric().setLinkCut(links.get(cutIndex), true, 0);
         fixture.runForMs(5_000);
         assertThat(simulation.getOperator().findState(flow.getId())).isEqualTo(FlowState.REFUSED);
 
         simulation.cluster().getGroup("west").loseDisks(false, 100 * MILLISECOND_NS);
         fixture.runForMs(10_000);
-        simulation.fabric().setLinkCut(links.get(1), false, 0);
+        simulation.fabric().setLinkCut(links.get(cutIndex), false, 0);
         fixture.runForMs(15_000);
 
         assertThat(listPaths(simulation, flow)).containsExactlyInAnyOrderElementsOf(expectedPaths);

@@ -184,10 +184,18 @@ class UntracedPathTest {
 
     /** The flows are at different steps of their updates when the link is cut. */
     @ParameterizedTest
-    @CsvSource({"0, false", "1, false", "0, true", "1, true"})
-    void pinnedFlowsRegainAPathThatFailedDuringTheirInstallation(int linkIndex, boolean isBidirectional) {
+    @CsvSource({
+        "0, false, false",
+        "1, false, false",
+        "0, true, false",
+        "1, true, false",
+        "0, false, true",
+        "1, false, true"
+    })
+    void pinnedFlowsRegainAPathThatFailedDuringTheirInstallation(
+            int linkIndex, boolean isBidirectional, boolean hasRegions) {
         String link = addParallelLinks(2).get(linkIndex);
-        Simulation simulation = startSimulation(Map.of());
+        Simulation simulation = startSimulation(hasRegions ? Map.of("a", "west", "e", "west", "b", "east") : Map.of());
         List<FlowSpec> flows = IntStream.rangeClosed(1, 60)
                 .mapToObj(port -> createSpec(port)
                         .setPinned(true)

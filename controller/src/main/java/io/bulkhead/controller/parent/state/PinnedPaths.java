@@ -78,9 +78,13 @@ public final class PinnedPaths {
         return flow.reverse == null ? flow.livePaths : FlowRules.findCommonPaths(flow, flow.reverse);
     }
 
-    /** Returns whether a diverse flow lost one path before its placement was recorded, and still has the other. */
+    /**
+     * Returns whether a diverse flow lost one path before its placement was recorded, and still has the other. Only the top
+     * group can tell: a region may have lost the record with its disks.
+     */
     public static boolean lacksPartner(Flow flow) {
         return flow.isDiverse()
+                && flow.inherited == null
                 && flow.pinnedPaths.size() == 1
                 && listWholePaths(flow).size() == 1
                 && !flow.hasInvalidPath();
