@@ -1034,7 +1034,7 @@ components:
 
     Contingency:
       type: object
-      description: "`kind` and `id` are absent if the risk's domain declines or does not answer. The last three fields are absent with `plans_only`."
+      description: "`kind` and `id` are absent if the risk's domain declines or does not answer. The last three fields are absent with `plans_only`, and if the risk may carry a path that has not been traced since a loss of state."
       required: [path_count, plan, planned_flow_count]
       properties:
         kind: {$ref: "#/components/schemas/ElementKind"}

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains, diversity groups and pinned flows beside paths that their group does not know, or knows only in part. */
 class UntracedPathTest {
@@ -62,11 +61,44 @@ class UntracedPathTest {
         getParent(simulation).restoreBackup(SECOND_NS);
         scheduler.runFor(8 * SECOND_NS);
 
+        assertThat(listUntracedDomains(simulation, Element.Kind.LINK, unused)).isEmpty();
+        assertThat(listUntracedDomains(simulation, Element.Kind.LINK, used)).isNotEmpty();
+        assertThat(listUntracedDomains(simulation, Element.Kind.DOMAIN, "b")).containsExactly("b");
         assertThat(startDrain(simulation, Element.Kind.LINK, unused).getUnconfirmedDomainsList())
                 .isEmpty();
         assertThat(startDrain(simulation, Element.Kind.LINK, used).getUnconfirmedDomainsList())
                 .isNotEmpty();
         assertDrainEndsBlocked(simulation, Element.Kind.LINK, used);
+        assertThat(listUntracedDomains(simulation, Element.Kind.LINK, used)).isEmpty();
+    }
+
+    /** The first flow's untraced path ends in the absent domain, and starts in the source domain of the second. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void absentDomainBlocksNoDrainOfAnUnrelatedLink(boolean hasRegions, boolean isInterior) {
+        String direct = addLink(source.get(0), destination, 100);
+        addLink(source.get(0), destination, 200);
+        String interior = addLink(source.get(0), source.get(1), 100);
+        addLink(source.get(0), source.get(1), 200);
+        String boundary = addLink(source.get(1), transit, 100);
+        addLink(source.get(1), transit, 200);
+        addLink(source.get(1), source.get(2), 100);
+        Simulation simulation = startSimulation(hasRegions ? Map.of("a", "west", "e", "west", "b", "east") : Map.of());
+        installFlow(simulation, createSpec(1).build());
+        FlowSpec flow = createSpec(2).setDestination(getEndpointId("b", 0)).build();
+        installFlow(simulation, flow);
+        getParent(simulation).saveBackup();
+        setLinkCut(simulation, direct, true);
+        simulation.cluster().getGroup("e").injectFault(Group.Fault.KILL, 200 * SECOND_NS, true);
+        getParent(simulation).restoreBackup(SECOND_NS);
+        scheduler.runFor(8 * SECOND_NS);
+
+        OperationsClient client = new OperationsClient(simulation);
+        Target target = new Target(Element.Kind.LINK, isInterior ? interior : boundary, isInterior ? "a" : null);
+        client.setDrain(target, true);
+
+        assertThat(client.waitUntilDrained(target).getBlockedFlowsList()).isEmpty();
+        assertThat(listActiveLinks(simulation.fabric(), flow)).hasSize(2).doesNotContain(target.id());
     }
 
     @Test
@@ -98,15 +130,14 @@ class UntracedPathTest {
         simulation.cluster().getGroup("a").loseDisks(false, SECOND_NS);
         scheduler.runFor(8 * SECOND_NS);
 
+        assertThat(listUntracedDomains(simulation, Element.Kind.SRLG, "duct")).containsExactly("a");
         assertThat(startDrain(simulation, Element.Kind.SRLG, "duct").getUnconfirmedDomainsList())
                 .containsExactly("a");
         simulation.fabric().getSwitch(source.get(0).id()).getHost().setIsolated(false);
         assertDrainEndsBlocked(simulation, Element.Kind.SRLG, "duct");
     }
 
-    /** The preconditions use {@code checkState}, so that their failure is not the expected one. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void knownFlowLeavesADrainedSharedSrlgBesideAnUnreadSwitch() {
         String drained = addLink(source.get(0), source.get(2), 100, "duct");
         String alternative = addLink(source.get(0), source.get(2), 500);
@@ -229,6 +260,12 @@ class UntracedPathTest {
         return client.sendQuery(OperationQuery.newBuilder()
                         .setGetDrainProgress(Scope.newBuilder().setElement(target.toElement())))
                 .getDrainProgress();
+    }
+
+    private static List<String> listUntracedDomains(Simulation simulation, Element.Kind kind, String id) {
+        return new OperationsClient(simulation)
+                .assessCut(new Target(kind, id, null))
+                .getUntracedDomainsList();
     }
 
     private static void assertDrainEndsBlocked(Simulation simulation, Element.Kind kind, String id) {

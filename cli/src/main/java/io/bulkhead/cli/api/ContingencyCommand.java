@@ -63,12 +63,13 @@ public final class ContingencyCommand {
             return isPlansOnly
                     ? table
                     : table.addColumn("REROUTED", Table.selectText("rerouted_flow_count"))
-                            .addColumn(
-                                    "DEGRADED",
-                                    row -> row.path("degraded_flows").size())
-                            .addColumn(
-                                    "STRANDED",
-                                    row -> row.path("stranded_flows").size());
+                            .addColumn("DEGRADED", row -> countFlows(row.path("degraded_flows")))
+                            .addColumn("STRANDED", row -> countFlows(row.path("stranded_flows")));
+        }
+
+        /** A risk that could not be assessed has no lists. */
+        private static String countFlows(JsonNode flowIds) {
+            return flowIds.isArray() ? Integer.toString(flowIds.size()) : "";
         }
     }
 }

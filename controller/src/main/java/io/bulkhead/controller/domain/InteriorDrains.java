@@ -13,7 +13,6 @@ import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.InteriorReply;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.SetDrain;
-import io.bulkhead.protocol.SrlgLegs;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import java.util.ArrayList;
@@ -188,10 +187,10 @@ final class InteriorDrains {
         for (int srlg : sharedSrlgs) {
             InteriorSelection selection = new InteriorSelection(context.interior);
             selection.addSharedSrlg(srlg);
-            // A switch that is ahead of the log may start legs on any link.
-            if (selection.links.isEmpty() || context.generations.listAheadSwitches().length == 0) {
-                builder.addSrlgs(SrlgLegs.newBuilder().setSrlg(srlg).addAllLegIds(selection.findLegIds(context)));
-            }
+            builder.addSrlgsBuilder()
+                    .setSrlg(srlg)
+                    .addAllLegIds(selection.findLegIds(context))
+                    .setIsIncomplete(selection.mayHaveUnknownLegs(context));
         }
         DrainedLegs legs = builder.build();
         if (isHello || reportedLegs == null || !legs.equals(reportedLegs)) {

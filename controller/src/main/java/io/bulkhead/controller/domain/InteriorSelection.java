@@ -84,6 +84,11 @@ final class InteriorSelection {
                         interior.router.getLedger().getResidualKbps(link) < interior.graph.getCapacityKbps(link));
     }
 
+    /** A switch that is ahead of the log may start legs on any link. */
+    boolean mayHaveUnknownLegs(DomainContext context) {
+        return !isEmpty() && context.generations.listAheadSwitches().length > 0;
+    }
+
     /** Returns the IDs of the installed and held legs that cross the selection, sorted. */
     List<Long> findLegIds(DomainContext context) {
         if (links.isEmpty() && switches.isEmpty()) {

@@ -70,6 +70,7 @@ final class PlanPart {
         if (!selection.isEmpty()) {
             reportCosts();
             context.legs.streamLegs().forEach(this::reportIfBroken);
+            getReport().setIsIncomplete(isTrial && selection.mayHaveUnknownLegs(context));
         }
     }
 

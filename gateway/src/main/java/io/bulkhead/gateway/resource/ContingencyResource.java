@@ -102,7 +102,8 @@ public final class ContingencyResource {
         Contingency contingency = remaining.remove();
         return sender.sendQuery(OperationQuery.newBuilder().setAssessRisk(contingency.getRisk()))
                 .compose(reply -> {
-                    rows.add(new Row(contingency, reply.getCut()));
+                    rows.add(new Row(
+                            contingency, reply.getCut().getUntracedDomainsCount() == 0 ? reply.getCut() : null));
                     return assessRisks(remaining, rows, deadlineNs);
                 });
     }

@@ -9,16 +9,17 @@ import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.CutAssessment;
 import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.OperationQuery;
-import io.bulkhead.protocol.OperationReply;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Placement;
 import io.bulkhead.protocol.Risk;
 import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Predicts the result of a request or of a cut, and changes nothing. */
@@ -91,12 +92,22 @@ public final class WhatIfResource {
         }
         return createQuery(target, inventory)
                 .compose(sender::sendQuery)
-                .map(OperationReply::getCut)
+                .map(reply -> requireTracedPaths(reply.getCut()))
                 .compose(cut -> request.sendLargeJson(() -> new CutView(
                         sortIds(cut.getReroutedFlowsList()),
                         sortIds(cut.getDegradedFlowsList()),
                         sortIds(cut.getStrandedFlowsList()),
                         cut.getUnansweredDomainsList())));
+    }
+
+    private static CutAssessment requireTracedPaths(CutAssessment cut) {
+        if (cut.getUntracedDomainsCount() > 0) {
+            throw new ProblemException(
+                    503,
+                    "the element may carry paths of " + String.join(", ", new TreeSet<>(cut.getUntracedDomainsList()))
+                            + " that have not been traced since a loss of state");
+        }
+        return cut;
     }
 
     /** The parent knows an interior element only by the opaque ID that its domain gives it. */

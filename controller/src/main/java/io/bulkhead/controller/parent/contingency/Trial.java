@@ -9,6 +9,7 @@ import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.Risk;
 import io.bulkhead.routing.DomainCosts;
 import io.bulkhead.routing.InvalidClaimException;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class Trial {
     private final ParentContext parent;
     private final EntryIndex index = new EntryIndex();
     private final Plan plan;
+    private final BitSet incompleteDomains = new BitSet();
 
     /** {@code plannedEntries} gives a flow's entry in the real plan for {@code risk}, which the cut would activate. */
     Trial(
@@ -46,6 +48,9 @@ final class Trial {
     void applyReport(int domain, PlanReport report) throws InvalidClaimException {
         if (plan.overlay.isAttached(domain) && !plan.overlay.hasAnswered(domain)) {
             plan.overlay.applyReport(domain, report);
+            Risk risk = plan.overlay.risk;
+            boolean mayHavePart = risk.hasSharedSrlg() || (risk.hasInteriorId() && risk.getDomain() == domain);
+            incompleteDomains.set(domain, mayHavePart && report.getIsIncomplete());
             if (report.hasCosts() && plan.overlay.hasAnswered(domain)) {
                 plan.overlay.setCosts(domain, DomainCosts.parse(parent.topology(), domain, report.getCosts()));
             }
@@ -81,6 +86,8 @@ final class Trial {
         for (Child child : parent.children().getAll()) {
             if (!plan.overlay.hasAnswered(child.number)) {
                 assessment.addUnansweredDomains(child.id);
+            } else if (incompleteDomains.get(child.number)) {
+                assessment.addUntracedDomains(child.id);
             }
         }
         return assessment.build();

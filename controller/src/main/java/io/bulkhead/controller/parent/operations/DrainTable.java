@@ -140,16 +140,18 @@ final class DrainTable {
         return selection;
     }
 
-    /** Adds the reported legs of a shared SRLG to {@code target}, and returns the domains that have not reported. */
+    /** Adds the reported legs of a shared SRLG to {@code target}, and returns the domains that have not reported all. */
     List<String> addSrlgLegs(int srlg, Selection target) {
         List<String> unconfirmedDomains = new ArrayList<>();
         for (Child child : children.getAll()) {
-            reportsByDomain[child.number].getSrlgsList().stream()
+            SrlgLegs reported = reportsByDomain[child.number].getSrlgsList().stream()
                     .filter(legs -> legs.getSrlg() == srlg)
                     .findAny()
-                    .ifPresentOrElse(
-                            legs -> target.addLegs(child.number, legs.getLegIdsList()),
-                            () -> unconfirmedDomains.add(child.id));
+                    .orElse(SrlgLegs.newBuilder().setIsIncomplete(true).build());
+            target.addLegs(child.number, reported.getLegIdsList());
+            if (reported.getIsIncomplete()) {
+                unconfirmedDomains.add(child.id);
+            }
         }
         return unconfirmedDomains;
     }

@@ -54,6 +54,7 @@ public final class Operations {
 
     private final Environment environment;
     private final BoundaryTopology topology;
+    private final Children children;
 
     private final AbstractNetwork network;
 
@@ -85,7 +86,7 @@ public final class Operations {
         this.risks = risks;
         environment = context.environment();
         topology = context.topology();
-        Children children = context.children();
+        children = context.children();
         network = context.network();
 
         trust = context.trust();
@@ -311,6 +312,7 @@ public final class Operations {
     }
 
     private Outcome assessRisk(Risk risk, Consumer<LeaderMessage.Builder> onReply) {
+        List<String> untracedIds = listUntracedChildren(risk);
         boolean isStarted = risks.assessCut(
                 risk,
                 assessment -> onReply.accept(
@@ -319,11 +321,27 @@ public final class Operations {
                                         .setOutcome(RequestHandler.buildError(
                                                 Outcome.Code.OVERLOADED, "", "", "the assessment of the cut timed out"))
                                 : LeaderMessage.newBuilder()
-                                        .setOperationReply(
-                                                OperationReply.newBuilder().setCut(assessment))));
+                                        .setOperationReply(OperationReply.newBuilder()
+                                                .setCut(assessment.toBuilder().addAllUntracedDomains(untracedIds)))));
         return isStarted
                 ? Outcome.getDefaultInstance()
                 : buildOverloadError(RiskReports.MAX_TRIAL_COUNT + " assessments of cuts");
+    }
+
+    /** A shared SRLG may have links inside any child. An assessment leaves out those of a child without a session. */
+    private List<String> listUntracedChildren(Risk risk) {
+        Selection selection = new Selection(topology);
+        if (risk.hasSharedSrlg()) {
+            selection.addSharedSrlg(risk.getSharedSrlg());
+        } else if (risk.hasBoundaryLink()) {
+            selection.links.set(risk.getBoundaryLink());
+        }
+        return engine.recovery.listUntracedChildren(selection.links, domain -> switch (risk.getKindCase()) {
+            case SHARED_SRLG -> children.findSession(domain) != null;
+            case INTERIOR_ID -> domain == risk.getDomain();
+            case FAILED_DOMAIN -> domain == risk.getFailedDomain();
+            case BOUNDARY_LINK, KIND_NOT_SET -> false;
+        });
     }
 
     private Outcome probeFlow(@Nullable Flow flow, String id, Consumer<ProbeResults> onResult) {
