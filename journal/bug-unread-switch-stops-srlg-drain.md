@@ -1,6 +1,4 @@
-# A disconnected switch stops the drain of a shared SRLG
-
-**Open.** No fix was tried.
+# A disconnected switch stopped the drain of a shared SRLG
 
 **Found by** a model-made tester, in one run on real processes. With the disks kept, the run passed.
 
@@ -9,10 +7,10 @@ After 27 s the flow was still on that link, although another path worked. The dr
 
 **Cause.** While any switch is ahead of the log, `InteriorDrains.addDrainedLegs` omits the SRLG's whole `SrlgLegs`, so as not to confirm the drain. The parent therefore does not receive the known legs either.
 
-**It is a regression** from the fix for [untraced paths](bug-untraced-path-shows-drained.md). On an earlier build, the tester's script passed in its one run.
+**It was a regression** from the fix for [untraced paths](bug-untraced-path-shows-drained.md). On an earlier build, the tester's script passed in its one run.
 The test passes on the commit before that fix, and fails once the change to `InteriorDrains` alone is applied.
 Without that change, an SRLG that carries an untraced flow shows `drained`.
 
-**Possible fix.** Report the known legs with a flag that marks the list as incomplete. The parent would move their flows, and keep the domain unconfirmed.
+**Fix.** The domain reports the known legs with `SrlgLegs.is_incomplete`. The parent moves their flows, and keeps the domain unconfirmed. It costs that one field.
 
-**Test.** `UntracedPathTest.knownFlowLeavesADrainedSharedSrlgBesideAnUnreadSwitch`, marked `@ExpectedToFail`.
+**Test.** `UntracedPathTest.knownFlowLeavesADrainedSharedSrlgBesideAnUnreadSwitch`.

@@ -15,6 +15,10 @@ A domain does not confirm an SRLG of its links while a switch is ahead of its lo
 
 **Cost.** Such a drain stays `draining` until the absent child or switch returns, even if nothing uses the element.
 
-**Not fixed.** A what-if still omits the untraced paths.
+**What-if** had the same mistake, and listed no flow for such an element. An assessment now names the same children in `CutAssessment.untraced_domains`, with each domain that
+sets `PlanReport.is_incomplete` for a shared SRLG or its own risk. The gateway then answers 503, and lists the contingency without an assessment. A liar can cause that for those two kinds of risk.
+
+**Lead, not confirmed.** An absent domain was suspected to block the drains of unrelated elements. `absentDomainBlocksNoDrainOfAnUnrelatedLink` passes without a change to that check,
+for an interior and a boundary link, with and without regions. The absent domain's own boundary links and every shared SRLG do wait for it.
 
 **Tests.** `UntracedPathTest`, whose first three tests are these cases.

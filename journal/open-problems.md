@@ -34,9 +34,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A flow can show `deleted` because [a lying region says so](bug-early-deleted.md).
 - A flow stays `ok` although a switch with correct tables [drops its packets](bug-late-interior-findings.md), or although it is [above its latency bound](bug-latency-above-bound.md),
   if all links of two adjacent switches are slow, or a widely varying delay exceeds the bound by less than 10 ms.
-- After a loss of state, a what-if omits the [untraced paths](bug-untraced-path-shows-drained.md).
 - A [repaired path can be shut](bug-repaired-path-shut.md) for up to 0.9 s after its repair.
-- A pinned diverse flow with one cut path [takes a new path](bug-region-disk-loss-repins-flow.md) after its region loses its disks. This is a regression.
 - Avoiding a link of a switch with a [full label table](bug-full-label-table-refusal.md) also excludes legs that could share its segments, so a false refusal is possible. So it is beside an overloaded region, and for the
   capacity of failed routes while the top group is down.
 - A port that [stale paths](bug-stale-path-closes-port.md) have overbooked stays closed to a flow that fits.
@@ -47,8 +45,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
   stayed for 30 s on a region's child with `session_flap`.
 - If the top group and every child lose their state together, [nothing shows the loss](bug-unnoticed-parent-loss.md).
 
-By reading only: `Planner.hasImpairedPathIn` rejects a move to a slow route that is within the flow's bound; what-if omits [untraced paths](bug-untraced-path-shows-drained.md);
-an absent domain may block the drains of unrelated elements after a restore.
+By reading only: `Planner.hasImpairedPathIn` rejects a move to a slow route that is within the flow's bound.
 Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 
 ## Lost packets
@@ -80,7 +77,6 @@ Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 - The API has no conditional release, so the [console](bug-console.md) can clear evidence that arrives during its request.
 - A group waits if [the peer that recorded a stop](bug-stop-record-lost.md) crashes, and a lying parent replica can [keep a restarted one from recovering](bug-liar-blocks-recovery.md).
 - Losing the directories of the parent, of every gateway and of every child revives the tokens that were revoked after the backup.
-- After a domain has lost its disks, a disconnected switch [stops the drain of a shared SRLG](bug-unread-switch-stops-srlg-drain.md).
 - An overloaded parent [stops answering](bug-overloaded-parent-stalls.md).
 - An overloaded network [never settled](../docs/scaling.md) in release 0.2.0. Those runs were not repeated.
 
