@@ -38,7 +38,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - Avoiding a link of a switch with a [full label table](bug-full-label-table-refusal.md) also excludes legs that could share its segments, so a false refusal is possible. So it is beside an overloaded region, and for the
   capacity of failed routes while the top group is down.
 - A port that [stale paths](bug-stale-path-closes-port.md) have overbooked stays closed to a flow that fits.
-- A region's repairs do not wait for [more urgent ones](bug-repair-order.md) of the top group, and a plan evicts nothing for a late entry while 64 are out.
+- A region's repairs do not wait for [more urgent ones](bug-repair-order.md) of the top group.
 - With three tiers and disk losses made frequent, 1 of 10,000 seeds failed. A region with old disks reported an obsolete refusal before it noticed
   its loss, and the top group then replaced a healthy path. See [Lost state](lost-state.md).
 - Five seeds with lost disks ended with an overbooked link or an excess reservation, and no longer replay. [One cause](bug-overbooked-link-after-recovery.md) of that symptom is fixed. In another seed, a flow that delivered nothing

@@ -116,6 +116,23 @@ class LatencyAuditTest {
         assertThat(listSlowFlows(fixture, tight, loose, added)).containsExactly(tight);
     }
 
+    @Test
+    void flowMovesToASlowRouteThatIsWithinItsOwnBound() {
+        ChainFixture fixture = new ChainFixture("200 a b e", "400 a c e");
+        FlowSpec tight = fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("b"), 500);
+        FlowSpec loose = fixture.putFlow(fixture.createFlow("a", "e").setMaxLatencyUs(150_000), 500);
+        fixture.fabric.setExtraLatency(fixture.getWire("c-e"), 80 * MILLISECOND_NS);
+        fixture.runForMs(20_000);
+        assertThat(listSlowFlows(fixture, tight, loose)).containsExactly(tight);
+        assertThat(fixture.isRoutedThrough(loose, "b")).isTrue();
+
+        fixture.fabric.setExtraLatency(fixture.getWire("b-e"), 250 * MILLISECOND_NS);
+        fixture.runForMs(25_000);
+
+        assertThat(fixture.isRoutedThrough(loose, "c")).isTrue();
+        assertThat(listSlowFlows(fixture, tight, loose)).containsExactly(tight);
+    }
+
     /** Flow "far" exceeds its bound only by the sum of both delays, and "near" starts at the exit switch. */
     @Test
     void slowFirstLegCountsOnlyForItsOwnFlows() {

@@ -20,7 +20,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Domain x harms a flow that has no path in it, by way of a contingency plan. Each test first runs without the lie. */
 class PlanWeaknessTest {
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void planThatReplacesBothPathsInterruptsNoSurvivingOne() {
         checkState(measureOutageMs(false) < 100);
 

@@ -79,7 +79,6 @@ class RepairOrderTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void wideFlowsThatAreAddedTogetherTakeTheCapacityOfLowerPriorities() {
         PlanFixture fixture = createLargeFullPlan();
         List<FlowSpec> criticalFlows = IntStream.range(0, 2)

@@ -19,7 +19,7 @@ final class Admission {
 
     final BitSet admittedSlots = new BitSet();
 
-    /** The triggered entries that have new paths. */
+    /** The triggered entries that have new paths, and replace no surviving path. */
     final BitSet candidates;
 
     // By route index.
@@ -69,6 +69,10 @@ final class Admission {
         }
         candidates = (BitSet) triggeredSlots.clone();
         candidates.and(entries.committableSlots);
+        // Go precedes the probe of the activated hops, so it must not take a flow off a path that forwards. Such an
+        // entry only
+        // keeps the others from its capacity, and its flow is negotiated afterwards.
+        candidates.andNot(entries.survivorMovingSlots);
 
         BitSet unusableRoutes = findUnusableRoutes(parent, plan.overlay);
         unusableRoutes.or(plan.findAvoidedRoutes());

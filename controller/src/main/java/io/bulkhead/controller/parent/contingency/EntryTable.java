@@ -29,6 +29,9 @@ final class EntryTable {
     /** The ready entries that have new paths. */
     final BitSet committableSlots = new BitSet();
 
+    /** Those of {@link #committableSlots} whose new paths replace a path that the risk does not break. */
+    final BitSet survivorMovingSlots = new BitSet();
+
     /** The ready entries that have a refusal. */
     final BitSet refusedSlots = new BitSet();
 
@@ -109,6 +112,7 @@ final class EntryTable {
     void markReady(Entry entry) {
         entry.state = Entry.State.READY;
         committableSlots.set(entry.slot, !entry.newPaths.isEmpty());
+        survivorMovingSlots.set(entry.slot, entry.findSurvivor() != null && entry.movesSurvivor());
         refusedSlots.set(entry.slot, entry.refusal != null);
     }
 
@@ -116,6 +120,7 @@ final class EntryTable {
         entry.state = Entry.State.STALE;
         liveSlots.clear(entry.slot);
         committableSlots.clear(entry.slot);
+        survivorMovingSlots.clear(entry.slot);
         refusedSlots.clear(entry.slot);
     }
 

@@ -9,8 +9,10 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * Gives an entry that was planned late the capacity of less urgent ones, as a plan built at once would. Those are planned
@@ -34,15 +36,24 @@ final class Preemptions {
     private final LongSet evictedKeys = new LongOpenHashSet();
     private final List<Entry> waitingEntries = new ArrayList<>();
 
+    /** Refused while {@link #MAX_EVICTION_COUNT} entries were out, so they have not had their turn to evict. */
+    private final Set<Entry> blockedEntries = new LinkedHashSet<>();
+
     Preemptions(Plan plan) {
         this.plan = plan;
     }
 
     /** Returns whether {@code entry} has evicted others, and is queued again. An initial entry had its turn before them. */
     boolean evictFor(Entry entry, boolean isInitial, Shortage shortage) {
-        if (refusedEpochs.put(entry.flow.key, entry.epoch) == entry.epoch
-                || isInitial
-                || evictedKeys.size() >= MAX_EVICTION_COUNT) {
+        if (refusedEpochs.get(entry.flow.key) == entry.epoch) {
+            return false;
+        }
+        if (!isInitial && evictedKeys.size() >= MAX_EVICTION_COUNT) {
+            blockedEntries.add(entry);
+            return false;
+        }
+        refusedEpochs.put(entry.flow.key, entry.epoch);
+        if (isInitial) {
             return false;
         }
         List<Entry> candidates = plan.entries.committableSlots.stream()
@@ -91,6 +102,12 @@ final class Preemptions {
         evictedKeys.clear();
         waitingEntries.stream().sorted(Entry.BY_URGENCY).forEach(queue::add);
         waitingEntries.clear();
+        // The others have their turn when the auditor renews their refusals.
+        blockedEntries.stream()
+                .sorted(Entry.BY_URGENCY)
+                .limit(MAX_EVICTION_COUNT)
+                .forEach(plan::invalidateEntry);
+        blockedEntries.clear();
     }
 
     boolean hasEvicted() {

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.state;
 
 import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.PathRecord;
 import java.util.Map;
 
 /**
@@ -25,13 +26,12 @@ public record Impairment(
         return new Impairment(health, NO_INDEX, NO_INDEX);
     }
 
-    boolean affectsPath(Path path) {
+    public boolean affectsPath(PathRecord path, long maxLatencyUs) {
         return measuredLatencyUs == 0
-                || path.getRecord().getFirstLegLatencyUs()
-                                + excessUsByFirstLegId.getOrDefault(
-                                        path.getRecord().getFirstLegId(), 0L)
+                || path.getFirstLegLatencyUs()
+                                + excessUsByFirstLegId.getOrDefault(path.getFirstLegId(), 0L)
                                 + measuredLatencyUs
-                        > path.flow.getSpec().getMaxLatencyUs();
+                        > maxLatencyUs;
     }
 
     public boolean isFoundByChild() {

@@ -115,7 +115,11 @@ public final class Path {
         if (impairment != null || route == null) {
             return impairment;
         }
-        return route.impairment != null && route.impairment.affectsPath(this) ? route.impairment : null;
+        return route.impairment != null
+                        && route.impairment.affectsPath(
+                                getRecord(), flow.getSpec().getMaxLatencyUs())
+                ? route.impairment
+                : null;
     }
 
     public static @Nullable Path findVersion(List<Path> paths, long version) {

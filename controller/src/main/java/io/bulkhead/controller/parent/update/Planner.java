@@ -268,7 +268,10 @@ final class Planner implements Negotiator.Listener<Update> {
                 Impairment present = path.findImpairment();
                 if (present != null
                         && (path.hasSameLegs(candidate)
-                                || (next != null && next.health().equals(present.health())))) {
+                                || (next != null
+                                        && next.health().equals(present.health())
+                                        && next.affectsPath(
+                                                candidate, direction.getSpec().getMaxLatencyUs())))) {
                     return true;
                 }
             }
