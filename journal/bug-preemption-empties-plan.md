@@ -10,6 +10,16 @@
 
 That limit refused a wide flow of high priority, so a flow now evicts further entries until their bandwidths add up to its own. This was not measured at full size.
 
-**Cost.** A flow stays refused in the plan, although its priority is higher, if it joins while 64 entries are out, or if those that it evicts are not on the full link. A complete fix needs domains to name the entries on their full links.
+**Cost.** A flow stays refused in the plan, although its priority is higher, if those that it evicts are not on the full link. A complete fix needs domains to name the entries on their full links.
 
-**Test.** `RepairOrderTest.preemptionLeavesMostOfAPlanReady`. `wideFlowThatIsAddedToAFullPlanTakesTheCapacityOfManyLowerPriorities` has the wide flow. The case of two wide flows is expected to fail.
+**Test.** `RepairOrderTest.preemptionLeavesMostOfAPlanReady`. `wideFlowThatIsAddedToAFullPlanTakesTheCapacityOfManyLowerPriorities` has the wide flow.
+
+## A flow that joined while 64 entries were out
+
+**Found by** the test of two wide flows, `wideFlowsThatAreAddedTogetherTakeTheCapacityOfLowerPriorities`. One stayed refused in the plan, and so at the cut.
+
+**Cause.** A flow evicts once in an epoch, and the refusal at the limit counted as that turn.
+
+**Fix.** It no longer counts. When the evicted entries resume, the 64 most urgent of those refusals are planned again; the auditor renews the others.
+
+**Cost.** Up to 64 planned refusals are out for one negotiation after each round of evictions, and a plan under steady changes has its 64 entries out more often. Not measured at full size.

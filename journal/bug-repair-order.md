@@ -19,7 +19,7 @@ would leave the largest risk without one for seconds.
 **Failed attempt.** At first only the parent's repairs ended the wait, and a model-made tester had the retry of a refused flow take a waiting repair's capacity.
 Any other request now ends it too, so the local repair then precedes the parent's remaining ones.
 
-**Limits.** No entry of a plan is [evicted](bug-preemption-empties-plan.md) while 64 are out, and none for being wider at the same priority. A region's repairs of its own flows do not wait for
+**Limits.** No entry of a plan is [evicted](bug-preemption-empties-plan.md) for being wider at the same priority. A region's repairs of its own flows do not wait for
 those of the top group.
 
 **Cost.** A local repair that competes for capacity waits up to 1 s while the domain has a session. The effect on the reroute time of a large cut was not measured.
