@@ -77,7 +77,7 @@ final class Acknowledgements {
 
     private void awaitChild(Pending pending, Child child, Route route, long nowNs) {
         Session session = child.getSession();
-        if (session == null || session.getLagNs(nowNs) > getTimeoutNs()) {
+        if (session == null || session.getLagNs(nowNs) > getTimeoutNs(child)) {
             report.addUnconfirmedRoute(route.label);
             return;
         }
@@ -93,18 +93,18 @@ final class Acknowledgements {
         wait.routes().add(route);
     }
 
-    /** Leaves time for the report within the parent's deadline. */
-    private long getTimeoutNs() {
-        return context.environment().getSettings().deadlineNs() * 3 / 5
+    /** Leaves time for the report within the parent's deadline, and for the report of a child that is a region. */
+    private long getTimeoutNs(Child child) {
+        return context.environment().getSettings().deadlineNs() * (child.isRegion ? 4 : 3) / 5
                 + context.deadlines().getCongestionNs();
     }
 
     void advance(ParentSession session, long nowNs) {
         for (Pending pending = queue.peek(); pending != null; pending = queue.peek()) {
-            boolean isOverdue = nowNs - pending.receivedNs > getTimeoutNs();
-            pending.waits.values().removeIf(wait -> abandonWait(wait, isOverdue, nowNs));
+            long waitNs = nowNs - pending.receivedNs;
+            pending.waits.values().removeIf(wait -> abandonWait(wait, waitNs > getTimeoutNs(wait.child()), nowNs));
             if (!pending.isLogged || !pending.waits.isEmpty()) {
-                if (nowNs - pending.receivedNs > getSlowLagNs()) {
+                if (waitNs > getSlowLagNs()) {
                     acknowledgePartly(nowNs);
                 }
                 return;

@@ -361,15 +361,12 @@ final class RegionPlanner {
             return;
         }
         long waitNs = nowNs - request.waitStartNs - context.deadlines().getCongestionNs();
-        // Both timeouts leave time to find other legs, or to answer, before the parent blames the whole region.
-        Settings settings = context.environment().getSettings();
-        if (waitNs <= settings.deadlineNs() / 2) {
+        if (waitNs <= context.environment().getSettings().deadlineNs() / 2) {
             return;
         }
         int[] lateDomains = IntStream.range(0, sessions.length)
                 .filter(request::awaitsDomain)
-                .filter(domain ->
-                        waitNs > settings.endpointTimeoutNs() * 2 / 3 || !request.resolved.hasEndpointIn(domain))
+                .filter(domain -> waitNs > getTimeoutNs(request, domain))
                 .toArray();
         for (int domain : lateDomains) {
             context.trust().markSlow(domain, nowNs);
@@ -380,6 +377,18 @@ final class RegionPlanner {
             holdLinks(request, IntArrays.EMPTY_ARRAY);
             queueSearch(request);
         }
+    }
+
+    /**
+     * Each timeout leaves time to find other legs, or to answer, before the parent blames the whole region. A child that
+     * is a region needs that time too.
+     */
+    private long getTimeoutNs(Request request, int domain) {
+        Settings settings = context.environment().getSettings();
+        boolean isRegion = context.children().getChild(domain).isRegion;
+        return request.resolved.hasEndpointIn(domain)
+                ? settings.endpointTimeoutNs() * (isRegion ? 5 : 4) / 6
+                : settings.deadlineNs() * (isRegion ? 3 : 2) / 4;
     }
 
     /** Returns, once, whether a request has dropped {@code domain} after a timeout. */
