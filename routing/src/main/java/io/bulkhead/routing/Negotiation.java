@@ -134,6 +134,16 @@ public final class Negotiation {
         return planner != null && planner.extendLimits();
     }
 
+    /** Returns whether each path within the bound of {@code spec} crosses {@code domain}, by the advertised costs alone. */
+    public static boolean needsTransit(TopologyView view, FlowSpec spec, int domain) {
+        BitSet avoidedDomains = new BitSet();
+        avoidedDomains.set(domain);
+        Options options = new Options(List.of(), null, true, avoidedDomains, new BitSet(0));
+        return new CandidateSearch(Demand.resolveSpec(view.topology, spec), options, RelatedPaths.NONE, new Findings())
+                        .findCandidate(view, link -> true)
+                == null;
+    }
+
     private Planner getPlanner(TopologyView view) {
         if (planner == null) {
             planner = new Planner(

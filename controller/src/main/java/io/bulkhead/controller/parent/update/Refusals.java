@@ -10,6 +10,7 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.routing.Negotiation;
 import io.bulkhead.routing.Shortage;
 import io.bulkhead.routing.Step;
 
@@ -214,6 +215,11 @@ final class Refusals {
             int domain = findLateDomain(update, congestionNs, nowNs);
             if (nowNs - update.roundStartNs - congestionNs > context.settings.deadlineNs()) {
                 context.parent.trust().markSlow(domain, nowNs);
+            } else if (tryExtendDeadline(update, domain)) {
+                continue;
+            }
+            if (domain == update.unavoidableRegion) {
+                FailureHistory.blameDomain(update.flow, domain, nowNs);
             }
             blameDomain(update, domain, "does not answer in time", nowNs);
             if (!update.flow.hasEndpointIn(domain)) {
@@ -232,6 +238,19 @@ final class Refusals {
             // Without a backoff, since a diverse flow can now get a single path.
             context.schedule.invalidateFlow(update.flow);
         }
+    }
+
+    /** A region has a deadline for each of two attempts. If it answers, and is on every path, a second would only repeat the first. */
+    private boolean tryExtendDeadline(Update update, int domain) {
+        boolean isExtended = update.unavoidableRegion < 0
+                && children.getChild(domain).isRegion
+                && update.getPenalty(domain) >= FailureHistory.LAST_RESORT_PENALTY
+                && FailureHistory.getPenalty(update.flow, domain) == 0
+                && Negotiation.needsTransit(context.parent.network().getView(), update.spec, domain);
+        if (isExtended) {
+            update.unavoidableRegion = domain;
+        }
+        return isExtended;
     }
 
     /** Returns whether a domain of the update, which has failed the flow before, has since been found at fault. */
@@ -276,15 +295,20 @@ final class Refusals {
                             .filter(domain -> !update.flow.hasEndpointIn(domain)
                                     && hasTotalLimit(update, domain)
                                     && sumPenalties(update, domain) >= FailureHistory.LAST_RESORT_PENALTY
-                                    && sumPenalties(update, domain) + penalty > FailureHistory.DEADLINE_PENALTY)
+                                    && exceedsTotalLimit(update, domain, penalty))
                             .findFirst()
                             .orElse(-1);
         }
         return update.findOutstandingDomain(domain -> update.flow.hasEndpointIn(domain)
                 ? waitNs - congestionNs > context.settings.endpointTimeoutNs()
                 : waitNs - congestionNs > context.settings.deadlineNs()
-                        || (sumPenalties(update, domain) + penalty > FailureHistory.DEADLINE_PENALTY
+                        || (exceedsTotalLimit(update, domain, penalty)
                                 && hasTotalLimit(update, domain)));
+    }
+
+    private boolean exceedsTotalLimit(Update update, int domain, int roundPenalty) {
+        return sumPenalties(update, domain) + roundPenalty
+                > FailureHistory.getAllowedPenalty(domain == update.unavoidableRegion);
     }
 
     /**

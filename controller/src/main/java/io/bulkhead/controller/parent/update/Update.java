@@ -89,6 +89,9 @@ final class Update extends Attempt {
     /** A probe must have crossed each new route since this time. */
     long minProofNs;
 
+    /** A slow transit region that the flow cannot avoid, and that has both of its deadlines in this update; or -1. */
+    int unavoidableRegion = -1;
+
     List<Path> newPaths = List.of();
     private Phase phase = Phase.RESERVING;
 
