@@ -60,6 +60,7 @@ public final class Region implements Uplink.Child {
     private final RegionHolds holds;
     private final RegionPlanner planner;
     private final InheritedRoutes routes;
+    private final OrphanedRoutes orphanedRoutes;
     private final InheritedFlows flows;
     private final InheritedLosses losses;
     private final InterruptionTracker interruptions;
@@ -99,6 +100,7 @@ public final class Region implements Uplink.Child {
         PinnedRegionLegs pinnedLegs = new PinnedRegionLegs(context, store);
         planner = new RegionPlanner(context, legs, pinnedLegs, holds, report, culpritSets);
         routes = new InheritedRoutes(context, store, legs, report);
+        orphanedRoutes = new OrphanedRoutes(context, routes);
         flows = new InheritedFlows(context, routes, planner, report);
         losses = new InheritedLosses(context, routes, attribution, culpritSets);
         relay = new ObservationRelay(context, routes, monitor, report);
@@ -149,6 +151,9 @@ public final class Region implements Uplink.Child {
             uplink.closeOpenSession("the region has adopted decisions that the parent may lack");
         }
         ParentSession session = uplink.findOpenSession();
+        if (session == null) {
+            orphanedRoutes.removeFailedRoutes(nowNs);
+        }
         while (session != null && !session.getQueuedCommands().isEmpty()) {
             applyCommands(session, session.getQueuedCommands().remove(), nowNs);
         }

@@ -1,0 +1,45 @@
+package io.bulkhead.controller.region;
+
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.protocol.Hop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Frees the capacity of failed inherited routes while the parent is absent. It does so only for those that start in the
+ * region: their failure is final, and the region tells their source itself. A Hello without their hops fails them at the parent.
+ */
+final class OrphanedRoutes implements RouteTable.Listener {
+    private final RegionContext context;
+    private final InheritedRoutes routes;
+    private final Set<Route> failedRoutes = new LinkedHashSet<>();
+
+    OrphanedRoutes(RegionContext context, InheritedRoutes routes) {
+        this.context = context;
+        this.routes = routes;
+        context.routes().addListener(this);
+    }
+
+    @Override
+    public void onRouteFailed(Route route) {
+        if (route.isInherited && route.getSourceDomain() != context.topology().getOutsideDomain()) {
+            failedRoutes.add(route);
+        }
+    }
+
+    @Override
+    public void onRouteRemoved(Route route) {
+        failedRoutes.remove(route);
+    }
+
+    /** A route that is being recovered may have further hops, which the region does not know yet. */
+    void removeFailedRoutes(long nowNs) {
+        if (!context.counters().isRecovering()) {
+            for (Route route : List.copyOf(failedRoutes)) {
+                routes.applyHops(List.of(Hop.newBuilder().setRouteLabel(route.label).build()), nowNs);
+            }
+        }
+    }
+}
