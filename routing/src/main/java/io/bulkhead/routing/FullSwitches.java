@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** The corrections and refusals for legs whose rules do not fit in a switch. They do not name the switch. */
+/** The corrections and refusals for legs whose rules do not fit in a switch, or whose port is full. They do not name the switch. */
 public final class FullSwitches {
     private FullSwitches() {}
 
@@ -40,10 +40,24 @@ public final class FullSwitches {
         if (allowsEmptyLegs) {
             (isExit ? entries : exits).removeIf(terminal -> graph.findTerminalSwitch(terminal) == switchNumber);
         }
-        CostCorrection.Builder correction = CostCorrection.newBuilder()
-                .addAllTerminals(exits)
-                .setCapacityLimited(true)
-                .setSwitchFull(true);
+        return addCause(excludeLegs(request, entries, exits, allowsOneSide));
+    }
+
+    /** Rejects {@code request} for a link's capacity, and excludes the legs that start at {@code port}, or end there if {@code isExit}. */
+    public static LegOffer excludePort(InteriorGraph graph, LegRequest request, int port, boolean isExit) {
+        SideRequest firstSide = request.getSides(0);
+        List<Integer> full = List.of(Terminal.ofPort(port));
+        return excludeLegs(
+                request,
+                isExit ? listTerminals(graph, firstSide.getTerminals(0)) : full,
+                isExit ? full : listTerminals(graph, firstSide.getTerminals(firstSide.getTerminalsCount() - 1)),
+                false);
+    }
+
+    private static LegOffer excludeLegs(
+            LegRequest request, List<Integer> entries, List<Integer> exits, boolean allowsOneSide) {
+        CostCorrection.Builder correction =
+                CostCorrection.newBuilder().addAllTerminals(exits).setCapacityLimited(true);
         CostAlternative.Builder alternative = correction.addAlternativesBuilder();
         for (int side = 0; side < request.getSidesCount(); side++) {
             if (side > 0 && allowsOneSide) {

@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.TestNetworks.NARROW_KBPS;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
@@ -22,19 +23,41 @@ class StalePathTest {
     private static final int EXIT_KBPS = 10_000;
 
     @ParameterizedTest
-    @CsvSource({"1000, false, INSTALLED", "1000, true, INSTALLED", "9500, false, REFUSED", "9500, true, REFUSED"})
+    @CsvSource({"1000, false, INSTALLED", "1000, true, INSTALLED", "9000, false, INSTALLED", "9500, false, REFUSED", "9500, true, REFUSED"})
     void otherFlowsGetTheRestOfTheExit(int bandwidthKbps, boolean hasFailover, FlowState expected) {
         assertThat(putFlow(failPathOfDisconnectedSwitch(hasFailover), 2, bandwidthKbps))
                 .isEqualTo(expected);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowThatFitsIsPlacedAfterOneThatDidNot() {
         ContainmentFixture fixture = failPathOfDisconnectedSwitch(false);
         putFlow(fixture, 2, 9_500);
 
         assertThat(putFlow(fixture, 3, 1_000)).isEqualTo(FlowState.INSTALLED);
+    }
+
+    @Test
+    void flowThatDoesNotFitWaitsWithoutRetriesForTheEndOfTheStalePath() {
+        ContainmentFixture fixture = failPathOfDisconnectedSwitch(false);
+        putFlow(fixture, 2, 9_500);
+        long retryCount = fixture.getParentMetric("bulkhead_retries_total");
+        fixture.runForMs(20_000);
+        assertThat(fixture.getParentMetric("bulkhead_retries_total")).isEqualTo(retryCount);
+
+        fixture.simulation.fabric().getDomainSwitches("a").get(0).getHost().setIsolated(false);
+        fixture.runForMs(3_000);
+
+        assertThat(fixture.simulation.getOperator().findState("flow-2")).isEqualTo(FlowState.INSTALLED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowThatFillsOverHalfOfTheExitCanBeModified() {
+        ContainmentFixture fixture = failPathOfDisconnectedSwitch(false);
+        checkState(putFlow(fixture, 2, 6_000) == FlowState.INSTALLED);
+
+        assertThat(putFlow(fixture, 2, 7_000)).isEqualTo(FlowState.INSTALLED);
     }
 
     @Test

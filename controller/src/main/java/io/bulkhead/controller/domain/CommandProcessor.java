@@ -123,6 +123,7 @@ final class CommandProcessor {
         for (int index = 0; index < commands.getReleasedHoldsCount(); index++) {
             context.holds.release(commands.getReleasedHolds(index));
         }
+        context.interior.portLoads.reviewPorts();
     }
 
     /** The parent may have issued a stale path's label again, for a route that its packets must not follow. */

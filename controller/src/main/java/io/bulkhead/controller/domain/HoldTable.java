@@ -57,11 +57,14 @@ final class HoldTable {
     LegAnswer reserve(Reserve reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
         releaseDirections(reserve);
         requestCount++;
-        LegOffer offer = admission.admitOffer(
+        LegOffer offer = interior.portLoads.checkRequest(interior.graph, reserve.getRequest());
+        if (offer == null) {
+            offer = admission.admitOffer(
                 reserve,
                 flow,
                 reverse,
                 () -> pinnedLegs.searchLegs(reserve.getPinnedLegIdsList(), () -> findOffer(reserve, flow, reverse)));
+        }
         if (offer.legs().isEmpty()) {
             rejectionCount++;
             return offer.answer();

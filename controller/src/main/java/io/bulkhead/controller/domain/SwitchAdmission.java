@@ -136,6 +136,7 @@ final class SwitchAdmission {
     boolean takeResolvedShortage() {
         long nowNs = environment.getTimeNs();
         boolean isResolved = backoffs.values().removeIf(backoff -> nowNs - backoff.endNs >= 0);
+        isResolved |= interior.portLoads.takeResolvedShortage();
         for (Resource resource : List.copyOf(shortages.keySet())) {
             if (resources.isAvailable(resource, shortages.getInt(resource))) {
                 shortages.removeInt(resource);
