@@ -11,6 +11,7 @@ import io.bulkhead.routing.LegOffer;
 import io.bulkhead.routing.LocalPlacement;
 import io.bulkhead.routing.Terminal;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -24,6 +25,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps new legs within the switches' entries and meters: a search avoids a full switch, or fails with that cause. */
 final class SwitchAdmission {
+    /** Bounds the time of a request that a full switch blocks. */
+    private static final int MAX_SHARING_SEARCH_COUNT = 32;
+
     /** Only the parent knows whether a flow will share a route, and so a hop, that is on the leg already. */
     private static final class HopSharing {
         final LongSet admittedFlows = new LongOpenHashSet();
@@ -70,6 +75,9 @@ final class SwitchAdmission {
         }
         IntSet avoidedLinks = new IntArraySet();
         LegOffer offer = avoidFullSwitches(search, SwitchAdmission::listLegs, avoidedLinks);
+        if (offer.legs().isEmpty() && !avoidedLinks.isEmpty()) {
+            offer = searchSharedSegments(search, SwitchAdmission::listLegs).orElse(offer);
+        }
         List<Resource> claimed = new ArrayList<>();
         LegOffer rejection = checkTerminals(reserve, offer, false, flow, claimed);
         if (rejection == null) {
@@ -91,6 +99,12 @@ final class SwitchAdmission {
         }
         IntSet avoidedLinks = new IntArraySet();
         LocalPlacement placement = avoidFullSwitches(search, LocalPlacement::legs, avoidedLinks);
+        if (placement.refusal() != null && !avoidedLinks.isEmpty()) {
+            int minLegCount = placement.legs().size() + 1;
+            placement = searchSharedSegments(
+                            search, other -> other.refusal() == null || other.legs().size() >= minLegCount ? other.legs() : List.of())
+                    .orElse(placement);
+        }
         int pathCount = placement.legs().size();
         while (pathCount > 0 && !canAddIngress(flow, flow.getIngressSwitch(), pathCount)) {
             pathCount--;
@@ -159,19 +173,50 @@ final class SwitchAdmission {
         while (true) {
             T result = interior.router.searchWithoutLinks(avoidedLinks, search);
             int previousCount = avoidedLinks.size();
-            List<Resource> claimed = new ArrayList<>();
-            for (Leg leg : getLegs.apply(result)) {
-                int lastIndex = Math.min(legs.countNewSegments(leg), leg.getLinkCount() - 1);
-                for (int index = 1; index <= lastIndex; index++) {
-                    if (!claimSegment(interior.getSwitch(leg, index), claimed)) {
-                        avoidedLinks.add(leg.getLink(index));
-                    }
-                }
-            }
+            listUnadmittedSuffixes(getLegs.apply(result)).forEach(links -> avoidedLinks.add(links[0]));
             if (avoidedLinks.size() == previousCount) {
                 return result;
             }
         }
+    }
+
+    /**
+     * A segment stands for the whole rest of its leg, so a leg that shares one in a full switch may differ from the one that
+     * does not fit in any later link. This avoids each in turn. {@code getLegs} returns no legs for a useless result.
+     */
+    private <T> Optional<T> searchSharedSegments(Supplier<T> search, Function<T, List<Leg>> getLegs) {
+        List<IntSet> avoidedSets = new ArrayList<>(List.of(IntSet.of()));
+        for (int setIndex = 0; setIndex < avoidedSets.size(); setIndex++) {
+            T result = interior.router.searchWithoutLinks(avoidedSets.get(setIndex), search);
+            List<Leg> foundLegs = getLegs.apply(result);
+            List<int[]> suffixes = listUnadmittedSuffixes(foundLegs);
+            if (suffixes.isEmpty() && !foundLegs.isEmpty()) {
+                return Optional.of(result);
+            }
+            for (int link : suffixes.isEmpty() ? IntArrays.EMPTY_ARRAY : suffixes.get(suffixes.size() - 1)) {
+                IntSet avoided = new IntArraySet(avoidedSets.get(setIndex));
+                avoided.add(link);
+                if (avoidedSets.size() < MAX_SHARING_SEARCH_COUNT && !avoidedSets.contains(avoided)) {
+                    avoidedSets.add(avoided);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns, for each new segment that does not fit in its transit switch, the links of its leg from there on. */
+    private List<int[]> listUnadmittedSuffixes(List<Leg> foundLegs) {
+        List<int[]> suffixes = new ArrayList<>();
+        List<Resource> claimed = new ArrayList<>();
+        for (Leg leg : foundLegs) {
+            int lastIndex = Math.min(legs.countNewSegments(leg), leg.getLinkCount() - 1);
+            for (int index = 1; index <= lastIndex; index++) {
+                if (!claimSegment(interior.getSwitch(leg, index), claimed)) {
+                    suffixes.add(IntStream.range(index, leg.getLinkCount()).map(leg::getLink).toArray());
+                }
+            }
+        }
+        return suffixes;
     }
 
     /** Returns a rejection if the first or last switch of a leg is full, which only other terminals can avoid. */
