@@ -7,6 +7,7 @@ import io.bulkhead.protocol.PathRecord;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,13 +135,13 @@ public final class Negotiation {
         return planner != null && planner.extendLimits();
     }
 
-    /** Returns whether each path within the bound of {@code spec} crosses {@code domain}, by the advertised costs alone. */
-    public static boolean needsTransit(TopologyView view, FlowSpec spec, int domain) {
+    /** Returns whether each path within the bound of {@code spec} crosses {@code domain}, by the advertised costs and the boundary links' capacity. */
+    public static boolean needsTransit(TopologyView view, FlowSpec spec, IntPredicate hasCapacity, int domain) {
         BitSet avoidedDomains = new BitSet();
         avoidedDomains.set(domain);
         Options options = new Options(List.of(), null, true, avoidedDomains, new BitSet(0));
         return new CandidateSearch(Demand.resolveSpec(view.topology, spec), options, RelatedPaths.NONE, new Findings())
-                        .findCandidate(view, link -> true)
+                        .findCandidate(view, hasCapacity)
                 == null;
     }
 

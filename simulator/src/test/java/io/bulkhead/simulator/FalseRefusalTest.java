@@ -36,7 +36,6 @@ class FalseRefusalTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowSharesASegmentWhoseLegDivergesAfterTheFullSwitch() {
         checkState(putFlowAcrossFullTable(4, false) == FlowState.INSTALLED);
 
@@ -89,9 +88,24 @@ class FalseRefusalTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void slowHonestRegionCausesNoRefusal() {
-        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("b", "middle", "c", "middle"), "200 a b c e");
+        assertThat(listStatesThroughSlowRegion("200 a b c e")).doesNotContain(FlowState.REFUSED);
+    }
+
+    @Test
+    void slowHonestRegionCausesNoRefusalBesideAFullLink() {
+        assertThat(listStatesThroughSlowRegion("200 a b c e", "200/50 a d e")).doesNotContain(FlowState.REFUSED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void slowHonestRegionCausesNoRefusalBesideAFullDomain() {
+        assertThat(listStatesThroughSlowRegion("200 a b c e", "100/50 d", "900 a d e"))
+                .doesNotContain(FlowState.REFUSED);
+    }
+
+    private static Set<FlowState> listStatesThroughSlowRegion(String... chains) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("b", "middle", "c", "middle"), chains);
         fixture.cluster.getGroup("middle").setMessageDelay(200 * MS);
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 100);
         List<FlowState> states = new ArrayList<>();
@@ -100,23 +114,66 @@ class FalseRefusalTest {
         fixture.runForMs(15_000);
 
         checkState(fixture.isForwarding(flow), states);
-        assertThat(Set.copyOf(states)).doesNotContain(FlowState.REFUSED);
+        return Set.copyOf(states);
+    }
+
+    /** At 200 ms it answers the Reserve in time, and then stalls. */
+    @Test
+    void flowThatNeedsAStallingRegionIsRefusedWithinTwoDeadlines() {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("b", "middle", "c", "middle"), "200 a b c e");
+        Group region = fixture.cluster.getGroup("middle");
+        region.setMessageDelay(200 * MS);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 900);
+
+        region.injectFault(Group.Fault.PAUSE, 10_000 * MS, true);
+        fixture.runForMs(1_300);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
+    }
+
+    @Test
+    void regionReusesCapacityOfFailedRouteWhileTopGroupIsDown() {
+        checkState(reroutesOntoLinkOfFailedRoute("a", false));
+
+        assertThat(reroutesOntoLinkOfFailedRoute("a", true)).isTrue();
     }
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void regionReusesCapacityOfFailedRouteWhileTopGroupIsDown() {
-        checkState(reroutesOntoLinkOfFailedRoute(false));
+    void regionReusesCapacityOfFailedTransitRouteWhileTopGroupIsDown() {
+        checkState(reroutesOntoLinkOfFailedRoute("s", false));
 
-        assertThat(reroutesOntoLinkOfFailedRoute(true)).isTrue();
+        assertThat(reroutesOntoLinkOfFailedRoute("s", true)).isTrue();
+    }
+
+    @Test
+    void routeThatItsRegionRemovedRegainsNoCapacityWhenTheTopGroupReturns() {
+        ChainFixture fixture = createRegionWithNarrowLink();
+        FlowSpec inner = fixture.putFlow(fixture.createFlow("a", "b"), 1_000);
+        FlowSpec outer = fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("c"), 1_000);
+        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 8_000 * MS, true);
+        fixture.cutLink("b-e");
+        fixture.runForMs(3_000);
+        fixture.cutLink("a-c");
+        fixture.repairLink("b-e");
+        fixture.runForMs(12_000);
+
+        assertThat(List.of(inner, outer)).map(fixture::isForwarding).containsExactly(true, false);
+        assertThat(fixture.getRecord(outer).getState()).isEqualTo(FlowState.REFUSED);
+        fixture.deleteFlow(inner, 3_000);
+        assertThat(fixture.isForwarding(outer)).isTrue();
+    }
+
+    private static ChainFixture createRegionWithNarrowLink() {
+        return new ChainFixture(
+                Conditions.FAST, Map.of("a", "west", "b", "west", "c", "west"), "900/150 a b", "100 s a c b e");
     }
 
     /** The link a-b has capacity for one flow, and the route of the flow that had it has failed. */
-    private static boolean reroutesOntoLinkOfFailedRoute(boolean isTopGroupDown) {
-        ChainFixture fixture = new ChainFixture(
-                Conditions.FAST, Map.of("a", "west", "b", "west", "c", "west"), "900/150 a b", "100 a c b e");
+    private static boolean reroutesOntoLinkOfFailedRoute(String sourceDomain, boolean isTopGroupDown) {
+        ChainFixture fixture = createRegionWithNarrowLink();
         FlowSpec inner = fixture.putFlow(fixture.createFlow("a", "b"), 1_000);
-        FlowSpec outer = fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("c"), 1_000);
+        FlowSpec outer = fixture.putFlow(fixture.createFlow(sourceDomain, "e").addExcludeDomains("c"), 1_000);
         checkState(fixture.isRoutedThrough(inner, "c") && fixture.isForwarding(outer));
         if (isTopGroupDown) {
             fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 60_000 * MS, true);

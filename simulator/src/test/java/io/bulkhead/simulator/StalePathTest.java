@@ -23,7 +23,13 @@ class StalePathTest {
     private static final int EXIT_KBPS = 10_000;
 
     @ParameterizedTest
-    @CsvSource({"1000, false, INSTALLED", "1000, true, INSTALLED", "9000, false, INSTALLED", "9500, false, REFUSED", "9500, true, REFUSED"})
+    @CsvSource({
+        "1000, false, INSTALLED",
+        "1000, true, INSTALLED",
+        "9000, false, INSTALLED",
+        "9500, false, REFUSED",
+        "9500, true, REFUSED"
+    })
     void otherFlowsGetTheRestOfTheExit(int bandwidthKbps, boolean hasFailover, FlowState expected) {
         assertThat(putFlow(failPathOfDisconnectedSwitch(hasFailover), 2, bandwidthKbps))
                 .isEqualTo(expected);

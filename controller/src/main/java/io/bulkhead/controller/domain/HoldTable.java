@@ -60,10 +60,11 @@ final class HoldTable {
         LegOffer offer = interior.portLoads.checkRequest(interior.graph, reserve.getRequest());
         if (offer == null) {
             offer = admission.admitOffer(
-                reserve,
-                flow,
-                reverse,
-                () -> pinnedLegs.searchLegs(reserve.getPinnedLegIdsList(), () -> findOffer(reserve, flow, reverse)));
+                    reserve,
+                    flow,
+                    reverse,
+                    () -> pinnedLegs.searchLegs(
+                            reserve.getPinnedLegIdsList(), () -> findOffer(reserve, flow, reverse)));
         }
         if (offer.legs().isEmpty()) {
             rejectionCount++;

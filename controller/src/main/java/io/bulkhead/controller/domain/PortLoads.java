@@ -83,7 +83,8 @@ final class PortLoads {
                 boolean isExit = index % 2 == 1;
                 if (!Terminal.isEndpoint(terminal)
                         && (isExit || request.getBidirectional())
-                        && !admitBandwidth(Terminal.getNumber(terminal), Integer.toUnsignedLong(request.getBandwidthKbps()))) {
+                        && !admitBandwidth(
+                                Terminal.getNumber(terminal), Integer.toUnsignedLong(request.getBandwidthKbps()))) {
                     return FullSwitches.excludePort(graph, request, Terminal.getNumber(terminal), isExit);
                 }
             }

@@ -102,7 +102,10 @@ final class SwitchAdmission {
         if (placement.refusal() != null && !avoidedLinks.isEmpty()) {
             int minLegCount = placement.legs().size() + 1;
             placement = searchSharedSegments(
-                            search, other -> other.refusal() == null || other.legs().size() >= minLegCount ? other.legs() : List.of())
+                            search,
+                            other -> other.refusal() == null || other.legs().size() >= minLegCount
+                                    ? other.legs()
+                                    : List.of())
                     .orElse(placement);
         }
         int pathCount = placement.legs().size();
@@ -212,7 +215,9 @@ final class SwitchAdmission {
             int lastIndex = Math.min(legs.countNewSegments(leg), leg.getLinkCount() - 1);
             for (int index = 1; index <= lastIndex; index++) {
                 if (!claimSegment(interior.getSwitch(leg, index), claimed)) {
-                    suffixes.add(IntStream.range(index, leg.getLinkCount()).map(leg::getLink).toArray());
+                    suffixes.add(IntStream.range(index, leg.getLinkCount())
+                            .map(leg::getLink)
+                            .toArray());
                 }
             }
         }

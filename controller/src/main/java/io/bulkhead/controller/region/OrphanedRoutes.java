@@ -38,7 +38,8 @@ final class OrphanedRoutes implements RouteTable.Listener {
     void removeFailedRoutes(long nowNs) {
         if (!context.counters().isRecovering()) {
             for (Route route : List.copyOf(failedRoutes)) {
-                routes.applyHops(List.of(Hop.newBuilder().setRouteLabel(route.label).build()), nowNs);
+                routes.applyHops(
+                        List.of(Hop.newBuilder().setRouteLabel(route.label).build()), nowNs);
             }
         }
     }

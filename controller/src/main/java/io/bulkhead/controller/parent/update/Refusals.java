@@ -246,7 +246,11 @@ final class Refusals {
                 && children.getChild(domain).isRegion
                 && update.getPenalty(domain) >= FailureHistory.LAST_RESORT_PENALTY
                 && FailureHistory.getPenalty(update.flow, domain) == 0
-                && Negotiation.needsTransit(context.parent.network().getView(), update.spec, domain);
+                && Negotiation.needsTransit(
+                        context.parent.network().getView(),
+                        update.spec,
+                        link -> update.hasCapacity(context.parent.ledger(), link),
+                        domain);
         if (isExtended) {
             update.unavoidableRegion = domain;
         }
@@ -302,8 +306,7 @@ final class Refusals {
         return update.findOutstandingDomain(domain -> update.flow.hasEndpointIn(domain)
                 ? waitNs - congestionNs > context.settings.endpointTimeoutNs()
                 : waitNs - congestionNs > context.settings.deadlineNs()
-                        || (exceedsTotalLimit(update, domain, penalty)
-                                && hasTotalLimit(update, domain)));
+                        || (exceedsTotalLimit(update, domain, penalty) && hasTotalLimit(update, domain)));
     }
 
     private boolean exceedsTotalLimit(Update update, int domain, int roundPenalty) {

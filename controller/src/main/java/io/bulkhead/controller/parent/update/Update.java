@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
 import com.google.common.base.Preconditions;
+import com.google.common.primitives.Ints;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.NetworkChanges;
 import io.bulkhead.controller.parent.child.ParentContext;
@@ -154,6 +155,11 @@ final class Update extends Attempt {
 
     int getPenalty(int domain) {
         return penalties.get(domain);
+    }
+
+    /** Returns whether a new attempt could use {@code directedLink}, once this one has ended. */
+    boolean hasCapacity(BoundaryLedger ledger, int directedLink) {
+        return Ints.contains(heldLinks, directedLink) || canAdmit(ledger, new int[] {directedLink}, false);
     }
 
     Phase getPhase() {
