@@ -159,7 +159,9 @@ final class Update extends Attempt {
 
     /** Returns whether a new attempt could use {@code directedLink}, once this one has ended. */
     boolean hasCapacity(BoundaryLedger ledger, int directedLink) {
-        return Ints.contains(heldLinks, directedLink) || canAdmit(ledger, new int[] {directedLink}, false);
+        return Ints.contains(heldLinks, directedLink)
+                || newPaths.stream().anyMatch(path -> path.route != null && path.route.usesLink(directedLink))
+                || canAdmit(ledger, new int[] {directedLink}, false);
     }
 
     Phase getPhase() {
