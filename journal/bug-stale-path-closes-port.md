@@ -13,12 +13,15 @@ closed the port.
 they exceed the capacity. The closed port had two further effects, which are kept by other means: a plan activates nothing on a port with stale paths, and a
 route that gets a stale path's label again is failed.
 
-**Limit.** An overbooked port stays closed until its stale paths end, also to a flow that would fit, since the parent would offer the same path again.
-A flow that moves counts with its old and its new path, so a move can close a port that is over half full.
+**Second fix.** An overbooked port stayed closed until its stale paths ended, also to a flow that fitted. A flow above half of the free capacity closed it too, because its hold and
+its path counted together for an instant. The domain now answers a Reserve that does not fit beside the stale paths with a correction for that port, as it does for a full switch,
+and reports when the bandwidth fits. It reviews its ports after each whole Commands, and opens one again once its load fits.
+
+**Limit.** A flow that moves counts with its old and its new path, so its change is refused if the port lacks room for both. Other flows are no longer affected.
 
 **Failed attempt.** Reopening the port once its load fitted placed the narrow flow, but each reopening woke the flows that did not fit. In the simulator,
-30 of them caused 1,083 retries in 30 s of an otherwise idle network. The parent would have to know the stale load of the port.
+30 of them caused 1,083 retries in 30 s of an otherwise idle network. The correction ends that.
 
 **Cost.** New fields in the Welcome and in a retiring path's record.
 
-**Tests.** `StalePathTest`, `StaleLabelTest`. `flowThatFitsIsPlacedAfterOneThatDidNot` shows the limit, and is expected to fail.
+**Tests.** `StalePathTest`, `StaleLabelTest`. `flowThatFillsOverHalfOfTheExitCanBeModified` shows the limit, and is expected to fail.
