@@ -94,7 +94,7 @@ final class PortLoads {
 
     private boolean admitBandwidth(int port, long bandwidthKbps) {
         Load load = loads.get(port);
-        if (load == null || load.canAdmit(bandwidthKbps)) {
+        if (load == null || load.capacityKbps == 0 || load.canAdmit(bandwidthKbps)) {
             return true;
         }
         load.deniedKbps = load.deniedKbps == 0 ? bandwidthKbps : Math.min(load.deniedKbps, bandwidthKbps);
