@@ -10,8 +10,8 @@ if the switch's full label table had rejected the entry.
 **Fix.** The domain logs which switches have confirmed the entry, and a leader checks only those. A domain without legs adds the records to its next append, so a first start has no extra commit.
 
 **Earlier attempts.** A set in the leader's memory left the flows on a switch that was disconnected since before a failover. A separate append at each start
-shifted every simulated schedule. At a8659207, which has it, these fail and are not traced:
-the set-up of two `LiarRecoveryTest` cases, and seed 16 with four tiers (a flow that could avoid the liars is refused for 30 s). That seed probably shows a fault that is still there.
+shifted every simulated schedule. At a8659207, which has it, these fail:
+the set-up of two `LiarRecoveryTest` cases, and seed 16 with four tiers (a flow that could avoid the liars is refused for 30 s). Both are [traced](bug-nested-region-timeout.md).
 `RegionAvoidanceTest.flowLeavesAndEntersTheRegionOfItsDestination` passed there, so its fault depends on the schedule.
 
 **Cost.** One record for each switch, in a new table. A switch that never confirmed the entry keeps its flows, as `unknown`, even if it loses its tables.
