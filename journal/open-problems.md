@@ -35,9 +35,8 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A flow stays `ok` although a switch with correct tables [drops its packets](bug-late-interior-findings.md), or although it is [above its latency bound](bug-latency-above-bound.md),
   if all links of two adjacent switches are slow, or a widely varying delay exceeds the bound by less than 10 ms.
 - A [repaired path can be shut](bug-repaired-path-shut.md) for up to 0.9 s after its repair.
-- Avoiding a link of a switch with a [full label table](bug-full-label-table-refusal.md) also excludes legs that could share its segments, so a false refusal is possible. So it is beside an overloaded region, and for the
-  capacity of failed routes while the top group is down.
-- A port that [stale paths](bug-stale-path-closes-port.md) have overbooked stays closed to a flow that fits.
+- A false refusal is possible [beside an overloaded region](bug-refusals-of-slow-or-orphaned-region.md), and for the capacity of failed transit routes while the top group is down.
+- A flow that moves counts twice on a port with [stale paths](bug-stale-path-closes-port.md).
 - A region's repairs do not wait for [more urgent ones](bug-repair-order.md) of the top group.
 - With three tiers and disk losses made frequent, 1 of 10,000 seeds failed. A region with old disks reported an obsolete refusal before it noticed
   its loss, and the top group then replaced a healthy path. See [Lost state](lost-state.md).
@@ -132,5 +131,6 @@ Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows w
 
 - 9 of 300,000 seeds fail at f23308d7, 8 of them with three tiers. [Simulator coverage](simulator-coverage.md#open-failures) lists them, and the open faults
   of earlier sweeps, as of 0.3.0.
+- Seed 910035 with four tiers shuts a working path at e6f439c7, after both regions above its domains have lost their disks. It is not traced.
 - No soak has run above 1,500 flows, with regions, or for more than 50 minutes.
 - The last round of the [containment review](containment-review-3.md) found nothing, but it only read the latest changes.
