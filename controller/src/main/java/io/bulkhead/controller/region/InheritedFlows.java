@@ -26,8 +26,12 @@ import io.bulkhead.protocol.SurveyedPath;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +59,11 @@ final class InheritedFlows implements RouteTable.Listener {
 
     /** By provisional key in the latest Hello. */
     private final Long2ObjectMap<UnknownFlow> unknownFlows = new Long2ObjectOpenHashMap<>();
+
+    /** By assigned key: those of the present session that {@link #mustDeferKeyChange}. */
+    private final Map<Long, FlowAssignment> deferredAssignments = new LinkedHashMap<>();
+
+    private final Set<Long> deferredRemovals = new LinkedHashSet<>();
 
     private List<Flow> changedFlows = new ArrayList<>();
 
@@ -99,6 +108,10 @@ final class InheritedFlows implements RouteTable.Listener {
     }
 
     void removeFlow(long flowKey) {
+        if (deferredAssignments.containsKey(flowKey)) {
+            deferredRemovals.add(flowKey);
+            return;
+        }
         Flow flow = flows.findByKey(flowKey);
         UnknownFlow unknown = unknownFlows.remove(flowKey);
         if (unknown != null) {
@@ -115,6 +128,10 @@ final class InheritedFlows implements RouteTable.Listener {
     /** Takes the request and the epoch of one of {@code Hello.adopted_flows}. A status follows. */
     void assignFlow(FlowAssignment assignment) {
         Ingress request = assignment.getRequest();
+        if (mustDeferKeyChange(assignment)) {
+            deferredAssignments.put(request.getFlowKey(), assignment);
+            return;
+        }
         UnknownFlow unknown = unknownFlows.get(assignment.getProvisionalKey());
         if (assignment.getProvisionalKey() != request.getFlowKey()
                 && !tryChangeKey(assignment.getProvisionalKey(), request.getFlowKey())) {
@@ -140,6 +157,16 @@ final class InheritedFlows implements RouteTable.Listener {
         }
         getInherited(flow).needsAssignment = false;
         engine.invalidateFlow(flow);
+    }
+
+    /** A region that was restored too may still be adopting the flow's paths, or removing its backup's flow with the assigned key. */
+    private boolean mustDeferKeyChange(FlowAssignment assignment) {
+        Flow flow = flows.findByKey(assignment.getProvisionalKey());
+        Flow keyOwner = flows.findByKey(assignment.getRequest().getFlowKey());
+        return flow != null
+                && !flow.isDeleteRequested()
+                && !getInherited(flow).needsAssignment
+                && (keyOwner == null ? StateRecovery.isUnsurveyed(flow) : keyOwner.isDeleteRequested());
     }
 
     /** A restored parent has another key for a flow that was deleted and put again since the backup. The paths must stay. */
@@ -217,7 +244,9 @@ final class InheritedFlows implements RouteTable.Listener {
             if (UpdateEngine.isScheduled(flow)) {
                 changedFlows.add(flow);
             } else if (flow.getState() == FlowState.DELETED) {
-                report.editAwaited().addRemovedFlows(flow.key);
+                if (!isKeyReassigned(flow)) {
+                    report.editAwaited().addRemovedFlows(flow.key);
+                }
             } else if (inherited.needsFenceReport) {
                 inherited.needsFenceReport = false;
                 report.editAwaited().addFencedFlows(flow.key);
@@ -225,6 +254,22 @@ final class InheritedFlows implements RouteTable.Listener {
                 reportStatus(flow);
             }
         }
+        retryDeferredCommands();
+    }
+
+    /** The parent would take the removal of {@code flow} for that of the other flow. */
+    private boolean isKeyReassigned(Flow flow) {
+        Flow keyOwner = flows.findByKey(flow.key);
+        return deferredAssignments.containsKey(flow.key) || (keyOwner != null && keyOwner != flow);
+    }
+
+    private void retryDeferredCommands() {
+        List<FlowAssignment> assignments = List.copyOf(deferredAssignments.values());
+        List<Long> removals = List.copyOf(deferredRemovals);
+        deferredAssignments.clear();
+        deferredRemovals.clear();
+        assignments.forEach(this::assignFlow);
+        removals.forEach(this::removeFlow);
     }
 
     /**
@@ -416,6 +461,8 @@ final class InheritedFlows implements RouteTable.Listener {
 
     /** The next Hello shows the parent that these never arrived. */
     void dropPendingOffers() {
+        deferredRemovals.clear();
+        deferredAssignments.clear();
         for (Child child : context.children().getAll()) {
             for (Flow flow : child.ingressFlows) {
                 if (getInherited(flow).pendingOffer != null) {
