@@ -14,6 +14,7 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.PathRecord;
@@ -36,7 +37,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The top group or a region returns to a backup from before a cut, or has old or empty disks. */
 class RestoredParentTest {
@@ -219,7 +219,6 @@ class RestoredParentTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void restoreOfANestedRegionInterruptsNoRecreatedFlow() {
         restoreInterruptsNoRecreatedFlowOfARegion(NESTED_REGION, RestoreFault.RESTORED_REGION);
     }
@@ -246,6 +245,22 @@ class RestoredParentTest {
         scheduler.runFor(5 * SECOND_NS);
         assertThat(flows).map(flow -> getRecord(cluster, flow).getState()).containsOnly(FlowState.DELETED);
         assertThat(flows).flatMap(FlowKey::listKeys).allMatch(key -> fabric.walkTables(key, false) == null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a=west b=west c=east d=east e=east", "a=inner c=inner inner=outer e=outer"})
+    void recreatedFlowsOfAnAbsentSourceAreUnknownUntilItReturns(String regions) {
+        Cluster cluster = startCluster(regions);
+        List<FlowSpec> flows = recreateFlowsAfterBackups(cluster);
+        cluster.getGroup("a").injectFault(Group.Fault.KILL, 14 * SECOND_NS, true);
+
+        restoreWithTraffic(cluster.getGroup(Network.PARENT_GROUP), flows);
+        assertThat(flows)
+                .map(flow -> getRecord(cluster, flow).getHealth().getLevel())
+                .containsOnly(FlowHealth.Level.UNKNOWN);
+
+        runWithTraffic(flows);
+        assertThat(flows).map(flow -> getRecord(cluster, flow).getState()).containsOnly(FlowState.INSTALLED);
     }
 
     private List<FlowSpec> recreateFlowsAfterBackups(Cluster cluster) {
@@ -283,6 +298,30 @@ class RestoredParentTest {
                 .contains("parent_state_lost");
         putFlows(cluster, Lists.reverse(flows));
         parent.saveBackup();
+        restoreWithTraffic(parent, flows);
+
+        assertThat(flows).map(flow -> getRecord(cluster, flow).getState()).containsOnly(FlowState.INSTALLED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 1", "'', 8", "a=west b=west c=east d=east e=east, 1", "a=west b=west c=east d=east e=east, 8"})
+    void backupTakesOverTheFlowsAfterEveryGroupHasLostItsDisks(String regions, int domainOutageSeconds) {
+        Cluster cluster = startCluster(regions);
+        List<FlowSpec> flows = List.of(
+                createFlow(1).setBidirectional(true).build(),
+                createFlow(2).setDestination(getEndpointId("a", 1)).build());
+        putFlows(cluster, flows);
+        Group parent = cluster.getGroup(Network.PARENT_GROUP);
+        parent.saveBackup();
+        List<Group> domains = Lists.transform(TestNetworks.DOMAINS, cluster::getGroup);
+
+        for (Group group : cluster.getGroups()) {
+            group.loseDisks(false, (domains.contains(group) ? domainOutageSeconds : 1) * SECOND_NS);
+        }
+        runWithTraffic(flows);
+        runWithTraffic(flows);
+        parent.injectFault(Group.Fault.KILL, SECOND_NS, true);
+        runWithTraffic(flows);
         restoreWithTraffic(parent, flows);
 
         assertThat(flows).map(flow -> getRecord(cluster, flow).getState()).containsOnly(FlowState.INSTALLED);

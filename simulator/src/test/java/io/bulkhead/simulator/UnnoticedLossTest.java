@@ -10,10 +10,15 @@ import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.StaleWelcome;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Conditions;
+import io.bulkhead.simulator.runtime.Host;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The top group has lost state, and some of its children cannot tell. It must still remove nothing. */
@@ -34,9 +39,7 @@ class UnnoticedLossTest {
         assertThat(fixture.isForwarding(flow)).isTrue();
     }
 
-    /** This looks like a new deployment on switches that have an earlier one's rules. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowsStayWhenEveryGroupLosesItsDisks() {
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "d"), 2_000);
 
@@ -44,6 +47,122 @@ class UnnoticedLossTest {
         fixture.runForMs(15_000);
 
         assertThat(fixture.isForwarding(flow)).isTrue();
+        assertThat(Objects.requireNonNull(fixture.cluster.getOperator().findOverview())
+                        .getAlarmsList())
+                .map(Alarm::getKind)
+                .contains("parent_state_lost");
+    }
+
+    @Test
+    void restoreOfAnEmptyBackupRemovesTheRulesOfAnEarlierDeployment() {
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "d"), 2_000);
+        fixture.cluster.getGroups().forEach(group -> group.loseDisks(false, SECOND_NS));
+        fixture.runForMs(15_000);
+
+        parent.saveBackup();
+        parent.restoreBackup(SECOND_NS);
+        fixture.runForMs(15_000);
+
+        assertThat(fixture.isForwarding(flow)).isFalse();
+        assertThat(fixture.isForwarding(fixture.putFlow(fixture.createFlow("a", "d"), 2_000)))
+                .isTrue();
+    }
+
+    /** The domain or its switches return after a new flow has been put at the same endpoint. */
+    @ParameterizedTest
+    @CsvSource({
+        "false, a, false",
+        "false, a, true",
+        "false, b, true",
+        "true, a, false",
+        "true, a, true",
+        "true, c, false",
+        "true, c, true"
+    })
+    void newFlowRemovesNoRuleOfALateDomain(boolean hasRegions, String lateId, boolean areSwitchesLate) {
+        ChainFixture chain = createChain(hasRegions);
+        FlowSpec flow = chain.putFlow(chain.createFlow("a", "d"), 2_000);
+        List<Host> lateHosts = chain.fabric.getSwitches().stream()
+                .filter(node -> areSwitchesLate && node.getDomain().equals(lateId))
+                .map(node -> node.getHost())
+                .toList();
+
+        lateHosts.forEach(host -> host.setIsolated(true));
+        Group late = chain.cluster.getGroup(lateId);
+        chain.cluster
+                .getGroups()
+                .forEach(group -> group.loseDisks(false, (group == late && !areSwitchesLate ? 30 : 1) * SECOND_NS));
+        chain.runForMs(20_000);
+        chain.putFlow(chain.createFlow("a", "a"), 5_000);
+        chain.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, SECOND_NS, true);
+        chain.runForMs(4_000);
+        lateHosts.forEach(host -> host.setIsolated(false));
+        chain.runForMs(20_000);
+
+        assertThat(chain.isForwarding(flow)).isTrue();
+    }
+
+    /** The region's first Hello lists everything as unread, and its old disks have a flow and hops that were removed since. */
+    @ParameterizedTest
+    @CsvSource({"west, false", "west, true", "east, false", "east, true"})
+    void regionWithLostDisksDoesNotWaitUnderAnIntactParent(String regionId, boolean hasOldDisks) {
+        ChainFixture chain = createChain(true);
+        Group top = chain.cluster.getGroup(Network.PARENT_GROUP);
+        Group region = chain.cluster.getGroup(regionId);
+        chain.cluster
+                .getGroups()
+                .forEach(group -> group.loseDisks(false, (group == top || group == region ? 1 : 15) * SECOND_NS));
+        chain.runForMs(25_000);
+        FlowSpec deleted = chain.putFlow(chain.createFlow("a", "d"), 2_000);
+        FlowSpec kept = chain.putFlow(chain.createFlow("b", "c"), 2_000);
+        region.saveBackup();
+        chain.deleteFlow(deleted, 10_000);
+
+        region.loseDisks(hasOldDisks, SECOND_NS);
+        top.injectFault(Group.Fault.KILL, SECOND_NS, true);
+        chain.runForMs(15_000);
+
+        assertThat(chain.isForwarding(kept)).isTrue();
+        assertThat(chain.isForwarding(chain.putFlow(chain.createFlow("a", "d"), 2_000)))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterFlowsStayWhenEveryGroupHasOldDisks(boolean hasRegions) {
+        ChainFixture chain = createChain(hasRegions);
+        chain.cluster.getGroups().forEach(Group::saveBackup);
+        List<FlowSpec> flows = List.of(
+                chain.putFlow(chain.createFlow("a", "d"), 2_000), chain.putFlow(chain.createFlow("c", "c"), 2_000));
+
+        chain.cluster.getGroups().forEach(group -> group.loseDisks(true, SECOND_NS));
+        chain.runForMs(15_000);
+
+        assertThat(flows).allMatch(chain::isForwarding);
+        assertThat(Objects.requireNonNull(chain.cluster.getOperator().findOverview())
+                        .getAlarmsList())
+                .map(Alarm::getKind)
+                .contains("parent_state_lost");
+    }
+
+    /** The domain has issued the only later version. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void laterLocalFlowStaysWhenEveryGroupHasOldDisks() {
+        fixture.cluster.getGroups().forEach(Group::saveBackup);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "a"), 2_000);
+
+        fixture.cluster.getGroups().forEach(group -> group.loseDisks(true, SECOND_NS));
+        fixture.runForMs(15_000);
+
+        assertThat(fixture.isForwarding(flow)).isTrue();
+    }
+
+    private static ChainFixture createChain(boolean hasRegions) {
+        return new ChainFixture(
+                Conditions.FAST,
+                hasRegions ? Map.of("a", "west", "b", "west", "c", "east", "d", "east") : Map.of(),
+                "200 a b c d");
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.protocol.ChildRecord;
 import io.bulkhead.protocol.MemberLimitRecord;
+import io.bulkhead.protocol.UnusedElements;
 import io.bulkhead.protocol.Welcome;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryFilter;
@@ -38,6 +39,8 @@ final class ChildRecords {
         counters = context.counters();
         term = context.environment().getLog().getTerm();
         records = new ChildRecord[context.topology().getDomainCount()];
+        boolean isNewTopLog = store.getTable(LogBatch.COUNTER_TABLE).isEmpty()
+                && !topology.getInventory().hasOutsideDomain();
         for (Child child : context.children().getAll()) {
             ChildRecord stored = LogBatch.parseValue(
                     ChildRecord.parser(),
@@ -47,6 +50,10 @@ final class ChildRecords {
             child.memberLimits.loadRecords(stored.getMemberLimitsList());
             if (!stored.hasMaxLogPosition()) {
                 putRecord(child, stored.toBuilder().setMaxLogPosition(counters.getCommittedPosition()));
+            }
+            if (isNewTopLog) {
+                setUnusedElements(
+                        child, UnusedElements.newBuilder().setIsAll(true).build());
             }
         }
         counters.skipLostPositions(context.environment().getWallTimeMs());
@@ -89,6 +96,14 @@ final class ChildRecords {
         }
     }
 
+    UnusedElements getUnusedElements(Child child) {
+        return records[child.number].getUnusedElements();
+    }
+
+    void setUnusedElements(Child child, UnusedElements unused) {
+        putRecord(child, records[child.number].toBuilder().setUnusedElements(unused));
+    }
+
     void writeMemberLimits(Child child, long nowNs) {
         List<MemberLimitRecord> limits = child.memberLimits.takeChangedRecords(nowNs);
         if (limits != null) {
@@ -102,7 +117,10 @@ final class ChildRecords {
         long nextTerm = Math.max(getTerm(child), Math.min(claimedTerm, MAX_CLAIMED_TERM) + 1);
         putRecord(
                 child,
-                records[child.number].toBuilder().setTermOffset(nextTerm - term).setMaxLogPosition(Long.MAX_VALUE));
+                records[child.number].toBuilder()
+                        .setTermOffset(nextTerm - term)
+                        .setMaxLogPosition(Long.MAX_VALUE)
+                        .clearUnusedElements());
     }
 
     private void putRecord(Child child, ChildRecord.Builder record) {

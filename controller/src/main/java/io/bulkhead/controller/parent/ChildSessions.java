@@ -52,7 +52,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             .setKind("parent_state_lost")
             .setSubject("parent")
             .setDetail(
-                    "it has seen a later log of the parent, and takes no command until a backup of the parent is restored")
+                    "it or its switches have seen a later log of the parent, and it takes no command until a backup of the parent is restored")
             .setElementCount(1)
             .build();
 
@@ -75,6 +75,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private final Counters counters;
     private final ChildRecords records;
     private final LogWitnesses witnesses;
+    private final ForeignRules foreignRules;
     private final BoundaryTopology topology;
     private final LogBatch batch;
     private final Children children;
@@ -116,6 +117,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         batch = context.batch();
         counters = context.counters();
         records = new ChildRecords(context, store);
+        foreignRules = new ForeignRules(context, records);
         children = context.children();
         witnesses = new LogWitnesses(children.getAll().size());
         network = context.network();
@@ -211,10 +213,8 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         Child child = peer.child;
         boolean showsLoss = !records.isOverridden(child);
         if (showsLoss && !isRegion()) {
-            child.setAlarms(List.of(STATE_LOST));
-            child.markLogRejected();
+            awaitRestore(child);
             witnesses.recordRejection(child);
-            counters.skipLostKeys(environment.getWallTimeMs());
             return;
         }
         if (showsLoss && !counters.isRecovering()) {
@@ -224,6 +224,12 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         records.overrideRejection(child, rejection.getHighestParentTerm());
         peers.remove(connection);
         connection.close("the parent has raised its term");
+    }
+
+    private void awaitRestore(Child child) {
+        child.setAlarms(List.of(STATE_LOST));
+        child.markLogRejected();
+        counters.skipLostKeys(environment.getWallTimeMs());
     }
 
     @Override
@@ -330,10 +336,17 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             return;
         }
         witnesses.recordHello(child, hello.getHasLostState());
-        if (hello.getHasLostState()
-                && !isRegion()
-                && !records.isOverridden(child)
-                && !witnesses.isLogAccepted(nowNs < warmUpEndNs)) {
+        if (hello.getHasLostState() && foreignRules.hasForeignRule(child, hello)) {
+            // The child's word blocks only itself, so it counts as no rejection.
+            awaitRestore(child);
+            return;
+        }
+        boolean needsWitness = hello.getHasLostState() && !isRegion() && !records.isOverridden(child);
+        if (needsWitness && foreignRules.hasLaterVersion(hello)) {
+            child.setAlarms(List.of(STATE_LOST));
+            witnesses.recordRejection(child);
+        }
+        if (needsWitness && !witnesses.isLogAccepted(nowNs < warmUpEndNs)) {
             peer.isWaiting = true;
             hasWaitingPeers = true;
             return;
@@ -392,6 +405,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         LOG.info("Session with domain {} opened in its term {}", child.id, hello.getChildTerm());
         decisions.onSessionOpened(child, hello.getDecisionsList());
         engine.onSessionOpened(child, session, hello, nowNs);
+        foreignRules.onSessionOpened(child, session, hello);
         inspector.onSessionOpened(child);
         reports.handleReport(child, session, hello.getReport(), nowNs);
     }
@@ -446,7 +460,8 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             peers.forEach((connection, peer) -> sendWelcome(connection, peer, nowNs));
         }
         for (Child child : children.getAll()) {
-            if (child.getSession() != null) {
+            if (child.getSession() != null
+                    && foreignRules.recordHops(child, child.getSession().listUnsentHops())) {
                 child.getSession().sendOutbox(records.getLogPosition(child), nowNs);
             }
         }

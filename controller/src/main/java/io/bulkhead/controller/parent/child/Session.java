@@ -3,12 +3,14 @@ package io.bulkhead.controller.parent.child;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PartialAcknowledgement;
 import io.bulkhead.protocol.Report;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -62,6 +64,10 @@ public final class Session {
         this.connection = connection;
         this.childTerm = childTerm;
         lastSentNs = nowNs;
+    }
+
+    public List<Hop> listUnsentHops() {
+        return outbox == null ? List.of() : outbox.getHopsList();
     }
 
     /** Returns the Commands that the end of this step sends. */

@@ -13,7 +13,7 @@ import java.util.List;
 /** Collects one step's writes, which are appended atomically, and the actions that must wait for their commit. */
 public final class LogBatch {
     public static final int FLOW_TABLE = 0;
-    static final int COUNTER_TABLE = 1;
+    public static final int COUNTER_TABLE = 1;
     public static final int TRUST_TABLE = 2;
     public static final int DRAIN_TABLE = 7;
     public static final int DECISION_TABLE = 8;

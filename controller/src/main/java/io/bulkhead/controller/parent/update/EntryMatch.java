@@ -7,8 +7,8 @@ import io.bulkhead.protocol.IngressOrBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** What an ingress entry shows of its flow. */
-record EntryMatch(String source, int destinationIp, int protocol, int port, boolean isReverse) {
-    EntryMatch(IngressOrBuilder request) {
+public record EntryMatch(String source, int destinationIp, int protocol, int port, boolean isReverse) {
+    public EntryMatch(IngressOrBuilder request) {
         this(
                 request.getSpec().getSource(),
                 request.getDestinationIp(),
@@ -17,7 +17,7 @@ record EntryMatch(String source, int destinationIp, int protocol, int port, bool
                 request.getReverse());
     }
 
-    EntryMatch(Flow direction) {
+    public EntryMatch(Flow direction) {
         this(Committer.createRequest(direction, direction.getSpec(), direction.getRevision()));
     }
 

@@ -1,0 +1,153 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.update.EntryMatch;
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.UnusedElements;
+import io.bulkhead.routing.BoundaryTopology;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the rules that the top group's log cannot have sent, which alone show that every group has lost its disks. A log that
+ * began empty records where it has sent nothing, and changes that record before it sends. So an intact log has no foreign rule,
+ * whatever its children lose.
+ */
+final class ForeignRules {
+    private final ParentContext context;
+    private final BoundaryTopology topology;
+    private final ChildRecords records;
+
+    /** By child number: the changes of its record that must be durable before it gets a hop. */
+    private final int[] uncommittedCounts;
+
+    ForeignRules(ParentContext context, ChildRecords records) {
+        this.context = context;
+        this.records = records;
+        topology = context.topology();
+        uncommittedCounts = new int[topology.getDomainCount()];
+        context.flows().addChangeListener(this::onFlowChanged);
+    }
+
+    boolean hasForeignRule(Child child, Hello hello) {
+        UnusedElements unused = records.getUnusedElements(child);
+        if (unused.getIsAll()) {
+            return hello.getHopsCount() + hello.getAdoptedFlowsCount() > 0;
+        }
+        return hello.getHopsList().stream()
+                        .map(Hop::getEntryPort)
+                        .anyMatch(new HashSet<>(unused.getPortsList())::contains)
+                || (unused.getEndpointsCount() > 0
+                        && hasForeignFlow(child, hello, new HashSet<>(unused.getEndpointsList())));
+    }
+
+    private boolean hasForeignFlow(Child child, Hello hello, Set<Integer> endpoints) {
+        Set<EntryMatch> knownMatches =
+                child.ingressFlows.stream().map(EntryMatch::new).collect(Collectors.toSet());
+        return hello.getAdoptedFlowsList().stream().anyMatch(flow -> {
+            EndpointEntry source = topology.findEndpoint(flow.getSpec().getSource());
+            return source != null
+                    && endpoints.contains(source.getNumber())
+                    && !knownMatches.contains(new EntryMatch(flow));
+        });
+    }
+
+    /** Returns whether a switch has a path version of this tier that the log has yet to issue, as after a return to old disks. */
+    boolean hasLaterVersion(Hello hello) {
+        long lastVersion = context.counters().getLastVersion();
+        return hello.getReport().getIngressesList().stream()
+                .flatMap(status -> status.getPathsList().stream())
+                .anyMatch(path -> path.getVersion() > lastVersion && path.getVersion() < Path.getVersionBits(1));
+    }
+
+    /** Only the elements that the child has not read yet may still turn out to have a foreign rule. */
+    void onSessionOpened(Child child, Session session, Hello hello) {
+        UnusedElements unused = records.getUnusedElements(child);
+        setUnusedElements(
+                child,
+                UnusedElements.newBuilder()
+                        .addAllPorts(selectUnread(
+                                unused.getIsAll() ? listPorts(child) : unused.getPortsList(),
+                                hello.getUnreadPortsList()))
+                        .addAllEndpoints(selectUnread(
+                                unused.getIsAll() ? listEndpoints(child) : unused.getEndpointsList(),
+                                hello.getUnreadEndpointsList())));
+        if (child.isRegion && !records.getUnusedElements(child).equals(UnusedElements.getDefaultInstance())) {
+            // Asks for a Hello once the region has read a domain, after which that domain's word cannot block the
+            // region.
+            session.getOutbox().setUnreadKbps(Math.max(1, session.getOutbox().getUnreadKbps()));
+        }
+    }
+
+    private static List<Integer> selectUnread(List<Integer> numbers, List<Integer> unreadNumbers) {
+        return numbers.stream().filter(new HashSet<>(unreadNumbers)::contains).toList();
+    }
+
+    private List<Integer> listPorts(Child child) {
+        return IntStream.range(0, topology.getLinkCount())
+                .filter(port -> topology.findExit(child.number, port) >= 0)
+                .boxed()
+                .toList();
+    }
+
+    private List<Integer> listEndpoints(Child child) {
+        return topology.getInventory().getEndpointsList().stream()
+                .filter(endpoint -> endpoint.getDomain() == child.number)
+                .map(EndpointEntry::getNumber)
+                .toList();
+    }
+
+    /** The log recognizes the entry of a flow by its match, until it forgets the flow. */
+    private void onFlowChanged(Flow flow) {
+        if (!flow.isDeleteRequested()) {
+            return;
+        }
+        for (Flow direction : flow.getDirections()) {
+            Child child = context.children().getSource(direction);
+            UnusedElements unused = records.getUnusedElements(child);
+            int endpoint = direction.source.getNumber();
+            if (direction.getEpoch() > 0 && unused.getEndpointsList().contains(endpoint)) {
+                setUnusedElements(
+                        child,
+                        unused.toBuilder()
+                                .clearEndpoints()
+                                .addAllEndpoints(removeNumbers(unused.getEndpointsList(), Set.of(endpoint))));
+            }
+        }
+    }
+
+    /** Records the ports of {@code hops} as used, and returns whether that is durable, so that they may be sent. */
+    boolean recordHops(Child child, List<Hop> hops) {
+        UnusedElements unused = records.getUnusedElements(child);
+        if (unused.getPortsCount() > 0 && !hops.isEmpty()) {
+            Set<Integer> ports = hops.stream().map(Hop::getEntryPort).collect(Collectors.toSet());
+            setUnusedElements(
+                    child, unused.toBuilder().clearPorts().addAllPorts(removeNumbers(unused.getPortsList(), ports)));
+        }
+        return hops.isEmpty() || uncommittedCounts[child.number] == 0;
+    }
+
+    private static List<Integer> removeNumbers(List<Integer> numbers, Set<Integer> removedNumbers) {
+        return numbers.stream()
+                .filter(number -> !removedNumbers.contains(number))
+                .toList();
+    }
+
+    private void setUnusedElements(Child child, UnusedElements.Builder builder) {
+        UnusedElements unused = builder.build();
+        if (!unused.equals(records.getUnusedElements(child))) {
+            records.setUnusedElements(child, unused);
+            uncommittedCounts[child.number]++;
+            context.batch().runAfterCommit(() -> uncommittedCounts[child.number]--);
+        }
+    }
+}
