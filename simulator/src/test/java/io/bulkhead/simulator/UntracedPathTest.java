@@ -192,6 +192,45 @@ class UntracedPathTest {
         assertThat(listActiveLinks(fabric, first)).containsExactly(disjoint);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void memberIsRepairedWhileTheSourceOfAnotherIsAbsent(boolean isBidirectional, boolean hasRegions) {
+        List<String> links = IntStream.rangeClosed(1, 3)
+                .mapToObj(index -> addLink(source.get(0), source.get(1), 100 * index))
+                .toList();
+        addLink(source.get(1), source.get(2), 100);
+        addLink(source.get(2), destination, 100);
+        addLink(transit, destination, 100);
+        Simulation simulation = startSimulation(hasRegions ? Map.of("a", "west", "e", "east", "b", "east") : Map.of());
+        FlowSpec local = createSpec(1)
+                .setDestination(getEndpointId("a", 1))
+                .setBidirectional(isBidirectional)
+                .setDiversityGroup("group")
+                .build();
+        installFlow(simulation, local);
+        installFlow(
+                simulation,
+                createSpec(2)
+                        .setSource(getEndpointId("b", 0))
+                        .setDiversityGroup("group")
+                        .build());
+        getParent(simulation).saveBackup();
+        simulation.cluster().getGroup(hasRegions ? "east" : "b").injectFault(Group.Fault.KILL, 35 * SECOND_NS, true);
+        getParent(simulation).restoreBackup(SECOND_NS);
+        scheduler.runFor(15 * SECOND_NS);
+
+        for (int index = 0; index < 2; index++) {
+            simulation.fabric().setLinkCut(links.get(index), true, 0);
+            scheduler.runFor(2 * SECOND_NS);
+            assertThat(listActiveLinks(simulation.fabric(), local)).containsExactly(links.get(index + 1));
+            scheduler.runFor(4 * SECOND_NS);
+            assertThat(simulation.getOperator().findState(local.getId())).isEqualTo(FlowState.REFUSED);
+        }
+
+        scheduler.runFor(20 * SECOND_NS);
+        assertThat(simulation.getOperator().findState(local.getId())).isEqualTo(FlowState.INSTALLED);
+    }
+
     @Test
     void pinnedFlowRegainsAStandbyThatARestoreHasForgotten() {
         List<String> links = addParallelLinks(4);

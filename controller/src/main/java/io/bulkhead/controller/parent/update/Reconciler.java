@@ -30,10 +30,14 @@ final class Reconciler {
     private final Refusals refusals;
     private final HealthTracker health;
     private final UnknownPaths unknownPaths;
+    private final PathValidator validator;
     private final DelayQueue<Wait> waits;
 
     /** Deletes that their ingress has not confirmed in time. */
     private final Set<Flow> overdueDeletes = new ObjectLinkedOpenHashSet<>();
+
+    /** Members of a diversity group that are being repaired while the paths of another are unknown. */
+    private final Set<Flow> unverifiedMembers = new ObjectLinkedOpenHashSet<>();
 
     Reconciler(
             EngineContext context,
@@ -48,6 +52,7 @@ final class Reconciler {
         this.retirer = retirer;
         this.refusals = refusals;
         this.health = health;
+        validator = new PathValidator(context);
         unknownPaths = new UnknownPaths(context, committer);
         waits = new DelayQueue<>(context.settings.endpointTimeoutNs());
     }
@@ -92,6 +97,7 @@ final class Reconciler {
     /** Returns whether the flow needs an update. */
     private boolean advanceFlow(Flow flow, FlowTask task, long nowNs) {
         if (flow.isDeleteRequested()) {
+            unverifiedMembers.remove(flow);
             if (flow.getState() != FlowState.DELETED) {
                 flow.getDirections().forEach(committer::sendRemoval);
                 waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
@@ -108,6 +114,10 @@ final class Reconciler {
             alignDirections(flow, task);
         }
         unknownPaths.withdrawIfDue(flow, nowNs);
+        if (flow.isCompliant() && unverifiedMembers.remove(flow)) {
+            // The paths forward, and are replaced once those of the other members are known.
+            flow.getPaths().forEach(path -> validator.invalidatePath(path, Validity.NONCOMPLIANT));
+        }
         if (flow.isCompliant()) {
             task.compliantSinceNs = nowNs;
             task.hasLostUpdateToRequest = false;
@@ -123,8 +133,11 @@ final class Reconciler {
             return false;
         }
         if (awaitMembers(flow) != null) {
-            waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
-            return false;
+            if (!needsRepair(flow)) {
+                waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
+                return false;
+            }
+            unverifiedMembers.add(flow);
         }
         if (PinnedPaths.isPinned(flow) && task.findMove() == null) {
             refusals.publishPinned(flow);
@@ -223,6 +236,15 @@ final class Reconciler {
             }
         }
         return null;
+    }
+
+    /** Returns whether {@code flow} has had paths and has no working one. A pinned flow could not leave a provisional path. */
+    private static boolean needsRepair(Flow flow) {
+        return flow.getPathsRevision() != 0
+                && !flow.getSpec().getPinned()
+                && flow.getDirections().stream()
+                        .anyMatch(direction ->
+                                direction.getPaths().stream().allMatch(path -> path.findImpairment() != null));
     }
 
     private static boolean isAwaitingSource(Flow flow) {
