@@ -16,5 +16,9 @@ an absent child and a new leader. A region that has lost state too takes the for
 
 **Tests.** `RestoredParentTest.restoreInterruptsNoRecreatedFlowOfARegion` and `parentWithoutABackupTakesOverTheFlowsThatArePutAgain`.
 
-**Limit.** Only the simulator nests regions. There, packets are still lost if the top group and an inner region are restored together, and the outer
-one is not. By reading, the outer one has deleted the backup's key at the inner one before the top group assigns it. `restoreOfANestedRegionInterruptsNoRecreatedFlow` is expected to fail; 4 of 10 seeds show the loss.
+**Nested regions.** Packets were still lost if the top group and an inner region were restored together, and the outer one was not. The outer region first assigned the new key and removed the backup's.
+When the top group then assigned the backup's key, the inner one was still adopting the one flow and removing the other, so it removed both. It now defers such an assignment, and any removal of its key, until it can change the key.
+`restoreOfANestedRegionInterruptsNoRecreatedFlow` failed in 4 of 10 seeds before, and passed in 60 of 60 afterwards.
+
+**Lead, not a bug.** While its source domain is absent, such a flow can be `refused` as `domain_unavailable` although it delivers. Nothing can confirm its paths, and its health is `unknown`, as the API documents.
+`recreatedFlowsOfAnAbsentSourceAreUnknownUntilItReturns` checks that.

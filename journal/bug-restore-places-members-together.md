@@ -8,7 +8,7 @@
 
 **Fix.** A member that needs paths waits until those of the others are adopted and inspected.
 
-**Cost.** While another member's child is absent, it is refused as `domain_unavailable`.
+**Cost.** While another member's child is absent, it is refused as `domain_unavailable`, but [still repaired](bug-restored-member-not-repaired.md).
 
 **Limits.** The wait for an inspection is not logged, and a drain or a reoptimization does not observe it.
 

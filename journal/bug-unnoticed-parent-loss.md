@@ -17,8 +17,22 @@ In 1 of 2,000 three-tier seeds (97101187 at b283396e), one region with old disks
 past from its present routes and labels, which is the likely mistake. A new deployment on switches with an earlier one's rules also waited.
 A model-made tester showed that it was incomplete too: one new flow from a domain that returns late made that domain lose its other flows. It is undone.
 
-**Limit.** If every group returns with empty or old disks, no child has a later position, and the later flows are removed as by a restore.
+**Second attempt, which is in place** (`ForeignRules`). It logs the past instead of inferring it. A top group whose log begins empty records, for each child, that it has had no session.
+The first session reduces that to the ports and endpoints that the child has not read. A port leaves the record before a hop is sent for it, and an endpoint when a flow that was sent for it is deleted.
+A child that has lost state, and lists a hop or an unknown flow there, raises `parent_state_lost` and waits for a restore. So no rule of an intact log can cause the wait, and a new flow does not end it.
+
+With old disks, a path version above the log's last one counts as a rejection among the witnesses. It is no more than that, since one domain can make its region list such a version.
+
+**Limits.**
+
+- With old disks everywhere, the later flows are still removed if no child that answers during the warm-up has a later path of the top group, as when all of them are local.
+  A child issues such a flow's versions, and switches hold nothing else that the top group could compare. `laterLocalFlowStaysWhenEveryGroupHasOldDisks` is expected to fail.
+  Not tried: counting every unknown flow as a rejection, which the stale flows of a region with old disks would trigger too.
+- With empty disks, an endpoint's flows are removed if another flow is put there and deleted while its switch, or its domain in a region, is still absent.
+
+**Cost of the second attempt.** A new deployment on switches with an earlier one's flows waits for a restore. A domain that lies at its first contact with a new deployment can make its region wait so.
+A region that has not read all its domains at its first session connects again for each. `ChildRecord` has a new field, and a store without it behaves as before.
 
 **Cost.** After a new generation, a child that has lost state connects a second time. With only two children, a lying one can keep the other waiting in that case until a restore.
 
-**Test.** `UnnoticedLossTest`.
+**Tests.** `UnnoticedLossTest` and `RestoredParentTest.backupTakesOverTheFlowsAfterEveryGroupHasLostItsDisks`.
