@@ -42,7 +42,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
   its loss, and the top group then replaced a healthy path. See [Lost state](lost-state.md).
 - Five seeds with lost disks ended with an overbooked link or an excess reservation, and no longer replay. [One cause](bug-overbooked-link-after-recovery.md) of that symptom is fixed. In another seed, a flow that delivered nothing
   stayed for 30 s on a region's child with `session_flap`.
-- If the top group and every child lose their state together, [nothing shows the loss](bug-unnoticed-parent-loss.md).
+- If the top group and every child return with old disks, and all later flows are local, [nothing shows the loss](bug-unnoticed-parent-loss.md).
 
 By reading only: `Planner.hasImpairedPathIn` rejects a move to a slow route that is within the flow's bound.
 Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
