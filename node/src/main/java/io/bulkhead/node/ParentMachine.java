@@ -64,6 +64,11 @@ final class ParentMachine implements StateMachine, PeerHandler<AdminRequest, Adm
     }
 
     @Override
+    public long getLagNs() {
+        return controller.getMedianLagNs();
+    }
+
+    @Override
     public boolean step() {
         return !isStopped && controller.step();
     }

@@ -1,6 +1,7 @@
 package io.bulkhead.replay;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.agreement.GenerationStart;
 import io.bulkhead.agreement.OrderedBatch;
@@ -12,6 +13,7 @@ import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjDoubleConsumer;
 import java.util.random.RandomGenerator;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's run of one generation, on the controller's thread. All that the controller sees comes from the batches. */
 final class Execution implements Generation, LeaderLog {
+    // A leader may omit steps for the state machine's lag, within these bounds.
+    private static final long MIN_FORCED_STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(60);
+    private static final long MAX_FORCED_STEP_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
     /** Outputs that must wait until {@code requiredCount} appends are committed. */
     record Outputs(List<PendingOutput> outputs, long requiredCount) {}
@@ -36,6 +41,7 @@ final class Execution implements Generation, LeaderLog {
     private final StateMachine machine;
     private final SessionTable sessions;
     private long timeNs;
+    private long steppedNs;
     private long wallTimeMs;
     private @Nullable String endReason;
 
@@ -43,6 +49,7 @@ final class Execution implements Generation, LeaderLog {
             throws InvalidProtocolBufferException {
         generation = start.generation();
         timeNs = start.timeNs();
+        steppedNs = timeNs;
         wallTimeMs = start.wallTimeMs();
         ordering = context.ordering();
         random = new SeededRandom(start.seed());
@@ -56,7 +63,7 @@ final class Execution implements Generation, LeaderLog {
     }
 
     /** Returns whether the controller has more work. */
-    boolean executeBatch(OrderedBatch batch, LeaderData data, boolean hasStep, Consumer<Outputs> onOutputs) {
+    boolean executeBatch(OrderedBatch batch, LeaderData data, Consumer<Outputs> onOutputs) {
         timeNs = batch.timeNs();
         wallTimeMs = batch.wallTimeMs();
         batch.depositions().forEach(deposition -> alarms.addDeposition(deposition, timeNs));
@@ -64,6 +71,8 @@ final class Execution implements Generation, LeaderLog {
         commits.runCallbacks(data.getCommittedCount(), timeNs);
         sessions.executeInputs(batch.inputs(), timeNs);
         completeTasks(dueTasks);
+        boolean hasStep = !data.getOmitsStep() || isStepOverdue();
+        steppedNs = hasStep ? timeNs : steppedNs;
         boolean hasWork = !hasStep || machine.step();
         onOutputs.accept(takeOutputs());
         if (commits.runCallbacks(data.getCommittedCount(), timeNs)) {
@@ -73,6 +82,12 @@ final class Execution implements Generation, LeaderLog {
             onOutputs.accept(takeOutputs());
         }
         return hasWork;
+    }
+
+    /** With a fixed interval, steps that take longer than it would queue without bound, each with its periodic work. */
+    private boolean isStepOverdue() {
+        return timeNs - steppedNs
+                >= Longs.constrainToRange(machine.getLagNs(), MIN_FORCED_STEP_INTERVAL_NS, MAX_FORCED_STEP_INTERVAL_NS);
     }
 
     private Outputs takeOutputs() {

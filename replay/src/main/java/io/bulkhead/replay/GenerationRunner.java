@@ -12,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjDoubleConsumer;
@@ -32,9 +31,6 @@ final class GenerationRunner {
     private static final long OVERLOAD_BACKLOG_BYTES = 64 << 20;
 
     private static final int BATCH_OVERHEAD_BYTES = 16 << 10;
-
-    /** Bounds the delay that a leader causes by omitting steps. */
-    private static final long MAX_STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(60);
 
     private record Commit(long count, long knownNs) {}
 
@@ -96,12 +92,12 @@ final class GenerationRunner {
         if (!hasEnded && backlogBytes.addAndGet(byteCount) > MAX_BACKLOG_BYTES) {
             fail("more than " + MAX_BACKLOG_BYTES + " bytes of batches wait for its controller");
         }
-        boolean hasStep = !data.getOmitsStep() || batch.timeNs() - lastStepTimeNs >= MAX_STEP_INTERVAL_NS;
+        boolean hasStep = !data.getOmitsStep();
         lastStepTimeNs = hasStep ? batch.timeNs() : lastStepTimeNs;
         backlogStepCount.addAndGet(hasStep ? 1 : 0);
         backlogCount.incrementAndGet();
         runOnController(() -> {
-            executeBatch(batch, data, hasStep);
+            executeBatch(batch, data);
             executedTimeNs = batch.timeNs();
             backlogStepCount.addAndGet(hasStep ? -1 : 0);
             backlogBytes.addAndGet(-byteCount);
@@ -156,9 +152,9 @@ final class GenerationRunner {
         }
     }
 
-    private void executeBatch(OrderedBatch batch, LeaderData data, boolean hasStep) {
+    private void executeBatch(OrderedBatch batch, LeaderData data) {
         Execution running = Objects.requireNonNull(execution);
-        hasControllerWork = running.executeBatch(batch, data, hasStep, this::addOutputs);
+        hasControllerWork = running.executeBatch(batch, data, this::addOutputs);
         awaitsCommit = running.commits.hasWaiters();
         isUrgent = running.isUrgent();
         String endReason = running.getEndReason();

@@ -28,4 +28,7 @@ public interface StateMachine extends Controller {
     /** Returns null if {@code peer} may have no session. */
     @Nullable
     Endpoint<?, ?> findEndpoint(Identity peer);
+
+    /** Returns the time from a step until the peers' answers to it, which includes the time that the step takes. */
+    long getLagNs();
 }

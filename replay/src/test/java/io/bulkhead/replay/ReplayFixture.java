@@ -48,6 +48,8 @@ final class ReplayFixture
 
     final Replay replay;
     Executor controller = Runnable::run;
+    long lagMs;
+    int stepCount;
 
     BiConsumer<Connection<StringValue>, String> onRequest = (connection, text) -> {};
 
@@ -134,7 +136,13 @@ final class ReplayFixture
     }
 
     @Override
+    public long getLagNs() {
+        return TimeUnit.MILLISECONDS.toNanos(lagMs);
+    }
+
+    @Override
     public boolean step() {
+        stepCount++;
         return false;
     }
 

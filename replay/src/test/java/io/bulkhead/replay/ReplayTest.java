@@ -21,6 +21,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ReplayTest {
     private final ReplayFixture fixture = new ReplayFixture();
@@ -38,6 +40,20 @@ final class ReplayTest {
         fixture.replay.onCommitted(1);
 
         assertThat(fixture.replies).containsExactly("put");
+    }
+
+    /** Steps that take longer than their interval would queue without bound. A lying leader must not stop them. */
+    @ParameterizedTest
+    @CsvSource({"0, 100", "600, 10", "60000, 3"})
+    void forcesOneOmittedStepForEachLag(long lagMs, int expectedStepCount) {
+        fixture.lagMs = lagMs;
+
+        for (long timeMs = 0; timeMs < 6_000; timeMs += ReplayFixture.BATCH_INTERVAL_MS) {
+            fixture.executeBatch(
+                    LeaderData.newBuilder().setOmitsStep(true).build().toByteString());
+        }
+
+        assertThat(fixture.stepCount).isEqualTo(expectedStepCount);
     }
 
     @Test

@@ -262,6 +262,10 @@ public final class ParentController implements Controller {
         return contingencies.isActivating() || engine.failures.hasRecentFailure(context.getTimeNs());
     }
 
+    public long getMedianLagNs() {
+        return context.deadlines().getMedianLagNs();
+    }
+
     private void writeChanges(boolean isBusy, long nowNs) {
         AccessServices access = gatewaySessions.getAccess();
         LogBatch batch = context.batch();

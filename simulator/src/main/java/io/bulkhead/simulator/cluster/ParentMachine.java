@@ -53,6 +53,11 @@ record ParentMachine(ParentController controller) implements StateMachine {
     }
 
     @Override
+    public long getLagNs() {
+        return controller.getMedianLagNs();
+    }
+
+    @Override
     public boolean step() {
         try {
             return controller.step();
