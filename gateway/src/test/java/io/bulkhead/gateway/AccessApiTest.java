@@ -7,11 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.gateway.TestCluster.Response;
 import io.bulkhead.protocol.Overview;
+import java.net.http.HttpRequest;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class AccessApiTest extends GatewayTestBase {
@@ -81,6 +88,25 @@ class AccessApiTest extends GatewayTestBase {
 
         assertProblem(response, 401, "Authorization", "");
         assertThat(response.raw().body()).contains("expired");
+    }
+
+    @Test
+    void rejectsChangeWhoseTokenExpiresBeforeItsBodyArrives() throws Exception {
+        String secret = cluster.createToken("alice", "operator");
+        AtomicReference<Duration> offset = new AtomicReference<>(Duration.ZERO);
+        InstantSource time = () -> Instant.now().plus(offset.get());
+        int index = cluster.startGateway(time.withZone(ZoneOffset.UTC), TIMEOUT);
+        HttpRequest.BodyPublisher body = HttpRequest.BodyPublishers.ofString(SPEC_JSON);
+        HttpRequest.BodyPublisher lateBody = HttpRequest.BodyPublishers.fromPublisher(
+                subscriber -> CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
+                        .execute(() -> {
+                            offset.set(Duration.ofDays(91));
+                            body.subscribe(subscriber);
+                        }),
+                body.contentLength());
+
+        assertProblem(cluster.sendRequest(index, secret, "PUT", "/v1/flows/f1", lateBody), 401, "Authorization", "");
+        assertThat(cluster.send("GET", "/v1/flows/f1", "").getStatus()).isEqualTo(404);
     }
 
     @Test

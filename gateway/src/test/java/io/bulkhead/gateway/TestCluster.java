@@ -163,8 +163,19 @@ final class TestCluster implements AutoCloseable {
 
     Response sendRequest(int gatewayIndex, String token, String method, String path, String body, String... headers)
             throws IOException, InterruptedException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(getUrl(gatewayIndex) + path))
-                .method(method, HttpRequest.BodyPublishers.ofString(body));
+        return sendRequest(gatewayIndex, token, method, path, HttpRequest.BodyPublishers.ofString(body), headers);
+    }
+
+    Response sendRequest(
+            int gatewayIndex,
+            String token,
+            String method,
+            String path,
+            HttpRequest.BodyPublisher body,
+            String... headers)
+            throws IOException, InterruptedException {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(URI.create(getUrl(gatewayIndex) + path)).method(method, body);
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
         }

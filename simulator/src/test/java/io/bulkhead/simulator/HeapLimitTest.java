@@ -5,6 +5,7 @@ import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.parent.state.FlowRecords;
 import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
@@ -194,6 +195,28 @@ class HeapLimitTest {
         }
 
         assertThat(submitChanges(fixture, submit)).isEqualTo(Outcome.Code.FLOW_LIMIT);
+    }
+
+    @Test
+    void deletedFlowsStayWithinTheFlowLimit() {
+        ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1));
+        submitChanges(
+                fixture,
+                Submit.newBuilder()
+                        .setDryRun(true)
+                        .setMaxFlowCount(2)
+                        .addChanges(FlowChange.newBuilder().setPut(createFlow(1, "a", "e"))));
+
+        for (int port = 1; port <= 5; port++) {
+            fixture.installFlow(createFlow(port, "a", "e"));
+            fixture.simulation.getOperator().deleteFlow("flow-" + port);
+            fixture.runForMs(1_000);
+        }
+
+        assertThat(FlowRecords.readRecords(
+                        fixture.simulation.cluster().getGroup("parent").copyStore()))
+                .extracting(record -> record.getSpec().getId())
+                .containsExactlyInAnyOrder("flow-4", "flow-5");
     }
 
     private static ContainmentFixture createFixture(Map<String, String> regionIds) {

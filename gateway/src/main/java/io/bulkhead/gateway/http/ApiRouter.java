@@ -96,7 +96,8 @@ public final class ApiRouter {
                         .admitRequest(context, operation.maxBodyBytes())
                         .map(body -> new ApiRequest(
                                 context,
-                                token,
+                                // It may have expired while the body arrived.
+                                authorizer.checkToken(context.request(), operation.id(), role, token),
                                 body,
                                 authorizer.createRevocationCheck(context.request(), operation.id(), token),
                                 responseBudget)))

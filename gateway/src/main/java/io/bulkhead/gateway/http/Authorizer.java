@@ -54,7 +54,8 @@ public final class Authorizer {
         return bearer.matches() ? bearer.group(1) : null;
     }
 
-    private TokenRecord checkToken(
+    /** Returns {@code token}, or throws the 401 or 403 that the gateway's copy of the tokens gives. */
+    TokenRecord checkToken(
             HttpServerRequest request, String operationId, AccessRole requiredRole, @Nullable TokenRecord token) {
         if (token == null) {
             throw rejectRequest(request, operationId, 401, "", "the token is unknown");

@@ -110,10 +110,11 @@ public final class RequestEditor {
     }
 
     public void purgeTombstones(long nowMs, Consumer<FlowRecord> onPurged) {
+        // A small heap has a smaller reserve.
+        int maxCount = Math.min(MAX_TOMBSTONE_COUNT, flows.getMaxFlowCount());
         while (!tombstones.isEmpty()) {
             Flow oldest = tombstones.iterator().next();
-            boolean isExpired =
-                    tombstones.size() > MAX_TOMBSTONE_COUNT || nowMs - oldest.changedAtMs > TOMBSTONE_LIFETIME_MS;
+            boolean isExpired = tombstones.size() > maxCount || nowMs - oldest.changedAtMs > TOMBSTONE_LIFETIME_MS;
             if (oldest.isUnpublished || !isExpired) {
                 return;
             }
