@@ -55,6 +55,16 @@ after 10 s; with all proofs, 500. More retries at a time only lengthen the round
 
 None was kept. Another order of the same work does not help, so a fix must remove work.
 
+**With [fewer forced steps](bug-overloaded-parent-stalls.md),** the storm ends after 6 to 8 s, and the proofs after 16 to 20 s. That change is kept.
+
+| Further change | False refusals (vCPU-seconds that the host's other tenants took) |
+| --- | --- |
+| None | 0 (23), 0 (29) |
+| No planning beside more than 256 updates | 0 (15), 46 (485) |
+| The same, and no retry starts in a storm | 0 (15), 110 (164); with 1,024 retries at a time, 35 (297) |
+
+Neither further change ended the proofs sooner. The lab's judge still counts 4,700 to 7,400 flows as falsely refused at some time.
+
 **Not tried.** Only the leader searches, as in 0.2.0, whose storm is half as long. One proof serves all flows behind the same cut. Successful trials that
 share a full link start their real attempts one at a time.
 

@@ -76,7 +76,7 @@ Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 - The API has no conditional release, so the [console](bug-console.md) can clear evidence that arrives during its request.
 - A group waits if [the peer that recorded a stop](bug-stop-record-lost.md) crashes, and a lying parent replica can [keep a restarted one from recovering](bug-liar-blocks-recovery.md).
 - Losing the directories of the parent, of every gateway and of every child revives the tokens that were revoked after the backup.
-- An overloaded parent [stops answering](bug-overloaded-parent-stalls.md).
+- An overloaded parent [is slow](bug-overloaded-parent-stalls.md), and a listing can fail meanwhile.
 - An overloaded network [never settled](../docs/scaling.md) in release 0.2.0. Those runs were not repeated.
 
 ## Tests
