@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.routing.Shortage;
 import java.util.ArrayDeque;
@@ -124,7 +125,17 @@ final class PlanningQueue {
     private boolean awaitsTurn(Flow flow, long nowNs) {
         return flow.getGroup() != null
                 && nowNs - FlowTask.of(flow).queuedNs < maxTurnWaitNs
-                && flow.getGroup().getMembers().stream().anyMatch(UpdateEngine::hasUpdate);
+                && flow.getGroup().getMembers().stream()
+                        .anyMatch(member -> UpdateEngine.hasUpdate(member) || precedesRestart(member, flow, nowNs));
+    }
+
+    /** A refused flow whose updates keep timing out would otherwise always have a prepared path that excludes {@code member}. */
+    private boolean precedesRestart(Flow member, Flow flow, long nowNs) {
+        long updateEndNs = FlowTask.of(flow).updateEndNs;
+        return flow.getState() == FlowState.REFUSED
+                && updateEndNs > nowNs - maxTurnWaitNs
+                && FlowTask.of(member).queueIndex != NOT_QUEUED
+                && FlowTask.of(member).updateEndNs < updateEndNs;
     }
 
     static boolean isRetry(Flow flow) {
