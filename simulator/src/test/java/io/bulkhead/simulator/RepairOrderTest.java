@@ -11,6 +11,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.Map;
@@ -128,19 +129,72 @@ class RepairOrderTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void repairOfARegionWaitsForAMoreUrgentOneOfTheTopGroup() {
+        startRegionNetwork(DETOUR_KBPS);
+        installFlow(1, "a0", "e0", DETOUR_KBPS, 7);
+        installFlow(2, "a0", "b0", DETOUR_KBPS, 0);
+
+        assertThat(cutAndListInstalled(2)).containsExactly(1);
+    }
+
+    @Test
+    void repairOfARegionFollowsAMoreUrgentOneOfTheTopGroupAndPrecedesALessUrgentOne() {
+        startRegionNetwork(2 * DETOUR_KBPS);
+        installFlow(1, "a0", "e0", DETOUR_KBPS, 0);
+        installFlow(2, "a0", "b0", DETOUR_KBPS, 3);
+        installFlow(3, "a0", "b0", DETOUR_KBPS, 2);
+        installFlow(4, "a0", "e0", DETOUR_KBPS, 7);
+
+        assertThat(cutAndListInstalled(4)).containsExactly(2, 4);
+    }
+
+    @Test
+    void lessUrgentRepairOfTheTopGroupTakesNoCapacityOfAWaitingRepairOfARegion() {
+        startRegionNetwork(DETOUR_KBPS);
+        installFlow(1, "a0", "e0", DETOUR_KBPS, 0);
+        installFlow(2, "a0", "b0", DETOUR_KBPS, 3);
+        installFlow(3, "a0", "e0", 2 * DETOUR_KBPS, 7);
+
+        assertThat(cutAndListInstalled(3)).containsExactly(2);
+    }
+
+    @Test
+    void repairOfARegionResumesIfTheTopGroupDoesNotAsk() {
+        startRegionNetwork(DETOUR_KBPS);
+        installFlow(1, "a0", "e0", DETOUR_KBPS, 7);
+        installFlow(2, "a0", "b0", DETOUR_KBPS, 0);
+        simulation.cluster().getGroup("east").injectFault(Group.Fault.KILL, 60 * SECOND_NS, true);
+        simulation.scheduler().runFor(5 * SECOND_NS);
+
+        assertThat(cutAndListInstalled(2)).containsExactly(2);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void repairOfARegionLeavesAnInteriorLinkToAMoreUrgentOneOfTheTopGroup() {
         NetworkBuilder builder = new NetworkBuilder();
-        Switch first = builder.addDomain("a", 1).get(0);
-        Switch second = builder.addDomain("b", 1).get(0);
-        directLink = builder.addLink(first, second, 100, WIDE_KBPS, List.of());
-        builder.addLink(first, second, 200, DETOUR_KBPS, List.of());
-        builder.addLink(second, builder.addDomain("e", 1).get(0), 100, WIDE_KBPS, List.of());
+        List<Switch> switches = builder.addDomain("a", 2);
+        directLink = builder.addLink(switches.get(0), switches.get(1), 100, WIDE_KBPS, List.of());
+        builder.addLink(switches.get(0), switches.get(1), 200, DETOUR_KBPS, List.of());
+        for (String id : List.of("b", "e")) {
+            builder.addLink(switches.get(1), builder.addDomain(id, 1).get(0), 100, WIDE_KBPS, List.of());
+        }
         simulation = new ContainmentFixture(builder.build(), Map.of("a", "west", "b", "west", "e", "east")).simulation;
         installFlow(1, "a0", "e0", DETOUR_KBPS, 7);
         installFlow(2, "a0", "b0", DETOUR_KBPS, 0);
 
         assertThat(cutAndListInstalled(2)).containsExactly(1);
+    }
+
+    /** Domains a and b of one region have a direct link and a detour between them. Domain e is in another region. */
+    private void startRegionNetwork(int detourKbps) {
+        NetworkBuilder builder = new NetworkBuilder();
+        Switch first = builder.addDomain("a", 1).get(0);
+        Switch second = builder.addDomain("b", 1).get(0);
+        directLink = builder.addLink(first, second, 100, WIDE_KBPS, List.of());
+        builder.addLink(first, second, 200, detourKbps, List.of());
+        builder.addLink(second, builder.addDomain("e", 1).get(0), 100, WIDE_KBPS, List.of());
+        simulation = new ContainmentFixture(builder.build(), Map.of("a", "west", "b", "west", "e", "east")).simulation;
     }
 
     /** Domain a has a direct link and a narrow detour between its two switches. They lead to s and to e. */

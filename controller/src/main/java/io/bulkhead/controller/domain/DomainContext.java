@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.DisplacedTraffic;
 import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.uplink.ConditionTable;

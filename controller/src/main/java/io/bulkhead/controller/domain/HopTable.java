@@ -4,6 +4,7 @@ import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_HOPS;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import io.bulkhead.controller.DisplacedTraffic;
 import io.bulkhead.controller.domain.LegTable.InstalledLeg;
 import io.bulkhead.controller.domain.RouteTable.Route;
 import io.bulkhead.model.MeterLimit;

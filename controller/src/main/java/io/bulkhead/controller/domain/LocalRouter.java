@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.DisplacedTraffic;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;

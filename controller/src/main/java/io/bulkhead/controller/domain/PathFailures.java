@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.DisplacedTraffic;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.domain.RouteTable.Route;
 import io.bulkhead.openflow.DataPlane;

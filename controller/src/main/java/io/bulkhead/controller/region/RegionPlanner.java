@@ -19,6 +19,7 @@ import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.Cut;
 import io.bulkhead.routing.RegionNegotiation;
 import io.bulkhead.routing.RegionRequest;
+import io.bulkhead.routing.RepairRanks;
 import io.bulkhead.routing.Step;
 import io.bulkhead.routing.TopologyView;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -447,7 +448,7 @@ final class RegionPlanner {
             return;
         }
         boolean isDryRun = request.reserve.getDryRun();
-        if (!isDryRun && !holdLinks(request, ask.directedLinks())) {
+        if (!isDryRun && (followsOwnRepair(request) || !holdLinks(request, ask.directedLinks()))) {
             queueSearch(request);
             return;
         }
@@ -466,6 +467,14 @@ final class RegionPlanner {
         }
         request.round = context.rounds()
                 .beginRound(template, ask.requests(), (round, lastDomain) -> onAnswered(request, round), nowNs);
+    }
+
+    /** Returns whether a repair of the region's own has waited for the parent, and precedes {@code request}. It resumes in the next step. */
+    private boolean followsOwnRepair(Request request) {
+        return context.failures()
+                .getYieldingRepairs()
+                .beginParentRequest(
+                        request.reserve.hasRepairRank() ? request.reserve.getRepairRank() : RepairRanks.COUNT);
     }
 
     /** Prefers a domain in the middle of a leg. One at a port may serve the parent's other ports without the rest of the set. */

@@ -80,6 +80,11 @@ public abstract class Attempt {
         return ledger.canAdmit(null, links, bandwidthKbps);
     }
 
+    /** Returns whether it leaves {@code links} to more urgent flows for now. If so, {@code resumer} runs later. */
+    boolean tryYield(int[] links, Runnable resumer) {
+        return false;
+    }
+
     /** Returns a domain that has not answered in the present round and satisfies {@code predicate}, or -1. */
     public int findOutstandingDomain(IntPredicate predicate) {
         return round == null ? -1 : round.findOutstanding(predicate);

@@ -22,6 +22,7 @@ final class EngineContext {
     final RerouteTimeline timeline;
     final RetainedHops retainedHops;
     final HopSender hops;
+    final YieldingRepairs yieldingRepairs;
 
     EngineContext(ParentContext parent) {
         this.parent = parent;
@@ -38,5 +39,6 @@ final class EngineContext {
         timeline = new RerouteTimeline(parent.environment());
         retainedHops = new RetainedHops(parent);
         hops = new HopSender(children, parent.routes(), retainedHops);
+        yieldingRepairs = new YieldingRepairs(parent);
     }
 }

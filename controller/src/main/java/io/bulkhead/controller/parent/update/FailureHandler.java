@@ -46,6 +46,10 @@ public final class FailureHandler {
         slowRepairs = new DelayQueue<>((MAX_PENDING_DELAY_MULTIPLE - 1) * context.settings.pendingDelayNs());
     }
 
+    public YieldingRepairs getYieldingRepairs() {
+        return context.yieldingRepairs;
+    }
+
     long getFailedRouteCount() {
         return failedRouteCount;
     }

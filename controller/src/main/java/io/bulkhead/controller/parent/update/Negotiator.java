@@ -167,6 +167,9 @@ public final class Negotiator<T extends Attempt> {
     }
 
     private void sendRequests(T attempt, Step.Ask ask, long nowNs) {
+        if (attempt.tryYield(ask.directedLinks(), () -> searchable.add(attempt))) {
+            return;
+        }
         if (!attempt.isDryRun && !holdLinks(attempt, ask.directedLinks())) {
             Objects.requireNonNull(attempt.negotiation).recordContention(ledger.getResidualsKbps());
             searchable.addFirst(attempt);

@@ -93,7 +93,11 @@ final class Update extends Attempt {
     /** A slow transit region that the flow cannot avoid, and that has both of its deadlines in this update; or -1. */
     int unavoidableRegion = -1;
 
+    /** See {@link YieldingRepairs}. */
+    boolean hasYielded;
+
     List<Path> newPaths = List.of();
+    private final YieldingRepairs yieldingRepairs;
     private Phase phase = Phase.RESERVING;
 
     /** By domain: what its finished rounds have cost, in the unit of {@link FailureHistory}. */
@@ -107,6 +111,7 @@ final class Update extends Attempt {
         ParentContext parent = context.parent;
         FlowTask task = FlowTask.of(flow);
         this.flow = flow;
+        yieldingRepairs = context.yieldingRepairs;
         generation = task.generation;
         spec = flow.getSpec();
         isPinned = spec.getPinned();
@@ -176,6 +181,11 @@ final class Update extends Attempt {
     @Override
     protected boolean isNegotiating() {
         return phase == Phase.RESERVING;
+    }
+
+    @Override
+    boolean tryYield(int[] links, Runnable resumer) {
+        return yieldingRepairs.tryYield(this, links, resumer);
     }
 
     @Override

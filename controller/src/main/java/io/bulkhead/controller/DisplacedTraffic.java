@@ -1,11 +1,11 @@
-package io.bulkhead.controller.domain;
+package io.bulkhead.controller;
 
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.routing.RepairRanks;
 import java.util.Arrays;
 
 /** The bandwidth that recent failures here have taken from the parent's flows, and that it may ask for again. */
-final class DisplacedTraffic {
+public final class DisplacedTraffic {
     /** The longest that a local repair waits for the parent's more urgent ones. */
     private static final long TIMEOUT_NS = 1_000_000_000;
 
@@ -14,7 +14,7 @@ final class DisplacedTraffic {
 
     private long expiryNs;
 
-    void addBandwidth(int priority, long bandwidthKbps, long nowNs) {
+    public void addBandwidth(int priority, long bandwidthKbps, long nowNs) {
         if (sumMoreUrgent(RepairRanks.COUNT) == 0) {
             expiryNs = nowNs + TIMEOUT_NS;
         }
@@ -22,17 +22,17 @@ final class DisplacedTraffic {
     }
 
     /** The parent asks in the order of the ranks, so it has asked for all lower ones. */
-    void clearMoreUrgent(int rank) {
+    public void clearMoreUrgent(int rank) {
         Arrays.fill(bandwidthsKbps, 0, Math.min(rank, bandwidthsKbps.length), 0);
     }
 
-    void clearIfExpired(long nowNs) {
+    public void clearIfExpired(long nowNs) {
         if (nowNs - expiryNs >= 0) {
             clearMoreUrgent(RepairRanks.COUNT);
         }
     }
 
-    long sumMoreUrgent(int rank) {
+    public long sumMoreUrgent(int rank) {
         long sumKbps = 0;
         for (int index = 0; index < Math.min(rank, bandwidthsKbps.length); index++) {
             sumKbps += bandwidthsKbps[index];
