@@ -23,9 +23,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
 import org.projectfloodlight.openflow.protocol.OFFlowDeleteStrict;
@@ -295,13 +296,11 @@ class SynchronizationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"300, false", "1, true"})
-    void switchWithABacklogOrASharedDelayHasTheLongTimeout(int changeCount, boolean isDelayShared) {
+    @ValueSource(ints = {1, 300})
+    void switchWithASharedDelayHasTheLongTimeout(int changeCount) {
         DataPlane dataPlane = replica.startTerm(1);
         replica.connections.get(1).pause();
-        if (isDelayShared) {
-            replica.connections.get(2).pause();
-        }
+        replica.connections.get(2).pause();
         for (int index = 0; index < changeCount; index++) {
             dataPlane.putSegment(1, 100 + index, NO_LABEL, 1);
         }
@@ -310,6 +309,34 @@ class SynchronizationTest {
         assertThat(replica.unavailableReasons).isEmpty();
         replica.advanceTime(1500);
         assertThat(replica.unavailableReasons).containsKey(1);
+        assertThat(confirmations).containsExactly("segments");
+    }
+
+    @Test
+    void hungSwitchWithABacklogStopsDelayingFlushes() {
+        DataPlane dataPlane = replica.startTerm(1);
+        replica.connections.get(1).pause();
+        IntStream.range(0, 3_000).forEach(index -> dataPlane.putSegment(1, 100 + index, NO_LABEL, 1));
+        flush(dataPlane, "segments");
+
+        replica.advanceTime(1500);
+
+        assertThat(confirmations).containsExactly("segments");
+    }
+
+    /** The switch applies 500 changes a second. */
+    @Test
+    void slowSwitchWithABacklogStaysAvailable() {
+        DataPlane dataPlane = replica.startTerm(1);
+        replica.connections.get(1).pause();
+        IntStream.range(0, 3_000).forEach(index -> dataPlane.putSegment(1, 100 + index, NO_LABEL, 1));
+        flush(dataPlane, "segments");
+
+        for (int count = 0; count < 13; count++) {
+            replica.advanceTime(500);
+            assertThat(replica.unavailableReasons).isEmpty();
+            replica.connections.get(1).deliverHeldMessages(250);
+        }
         assertThat(confirmations).containsExactly("segments");
     }
 

@@ -174,6 +174,13 @@ final class TestReplica implements DataPlane.Listener {
             domain.runEvents();
         }
 
+        void deliverHeldMessages(int maxCount) {
+            List<byte[]> messages = heldMessages.subList(0, Math.min(maxCount, heldMessages.size()));
+            messages.forEach(this::deliverMessage);
+            messages.clear();
+            domain.runEvents();
+        }
+
         @Override
         public void send(List<byte[]> messages) {
             if (replyCorruption == null) {

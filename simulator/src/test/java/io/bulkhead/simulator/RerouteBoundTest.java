@@ -99,13 +99,23 @@ class RerouteBoundTest {
         return fixture.measureMsUntil(() -> fixture.isForwarding(flow) && fixture.isRoutedThrough(flow, "c"));
     }
 
-    /** Switch 0 reaches switch 1 through 2, 3 or 4, with increasing latency. */
     @Test
     void flowIsReroutedAroundSwitchThatHangsWithItsConnectionOpen() {
+        assertReroutedAroundHungSwitches(1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowIsReroutedAroundTwoSwitchesThatHang() {
+        assertReroutedAroundHungSwitches(2);
+    }
+
+    /** Switch 0 reaches switch 1 through any other, with increasing latency. The first is cut off, and only the last responds. */
+    private static void assertReroutedAroundHungSwitches(int hungSwitchCount) {
         NetworkBuilder builder = new NetworkBuilder();
-        List<Switch> switches = builder.addDomain("a", 5);
+        List<Switch> switches = builder.addDomain("a", 4 + hungSwitchCount);
         List<String> linkIds = new ArrayList<>();
-        for (int index = 2; index < 5; index++) {
+        for (int index = 2; index < switches.size(); index++) {
             linkIds.add(builder.addLink(switches.get(0), switches.get(index), 100 * index, WIDE_KBPS, List.of()));
             builder.addLink(switches.get(index), switches.get(1), 100, WIDE_KBPS, List.of());
         }
@@ -113,7 +123,12 @@ class RerouteBoundTest {
         FlowSpec flow = ContainmentFixture.createFlow(1, "a", "a");
         fixture.putFlow(flow, 3_000);
         checkState(fixture.deliversPacket(flow));
-        fixture.simulation.fabric().getSwitch(switches.get(3).id()).getHost().setPaused(true);
+        switches.subList(3, 3 + hungSwitchCount)
+                .forEach(hung -> fixture.simulation
+                        .fabric()
+                        .getSwitch(hung.id())
+                        .getHost()
+                        .setPaused(true));
 
         fixture.simulation.fabric().setLinkCut(linkIds.get(0), true, MS);
         fixture.runForMs(BOUND_MS);

@@ -36,13 +36,16 @@ public final class SwitchSession implements ControlLink {
     /** A switch is silent once it is this far behind another one. A delay that all share may be on this side. */
     private static final int SILENCE_TIMEOUT_TICKS = SwitchDriver.toTicks(3000);
 
-    /** A switch that delays a few changes is silent sooner if every other one answers. This is 1 to 1.5 s after its request. */
+    /** A switch that delays changes is silent sooner if every other one answers. This is 1 to 1.5 s after its request. */
     private static final int SOLE_SILENCE_TIMEOUT_TICKS = SwitchDriver.toTicks(1500);
 
     private static final int CLOSE_TIMEOUT_TICKS = SwitchDriver.toTicks(20_000);
 
     /** A slow hardware switch applies about 500 changes a second, and may answer an echo only after them. */
     private static final long MAX_CHANGE_TIME_MS = 2;
+
+    /** A barrier follows this many changes, so that such a switch replies in each tick, and differs from one that hangs. */
+    private static final long MAX_CHANGES_PER_REQUEST = SwitchDriver.TICK_INTERVAL_MS / MAX_CHANGE_TIME_MS;
 
     /**
      * A switch that receives nothing still sends a few asynchronous messages, until TCP stops it. This many count as the
@@ -75,6 +78,7 @@ public final class SwitchSession implements ControlLink {
     private long receiveCount;
     private int asynchronousCount;
     private long unconfirmedChangeCount;
+    private int changeCountSinceRequest;
 
     SwitchSession(SwitchDriver driver, SwitchChannel channel) {
         this.driver = driver;
@@ -177,10 +181,13 @@ public final class SwitchSession implements ControlLink {
     }
 
     void sendAll(List<byte[]> messages) {
-        if (outbox.isEmpty() && !messages.isEmpty()) {
-            driver.scheduleOutput(this);
+        for (byte[] message : messages) {
+            if (changeCountSinceRequest++ == MAX_CHANGES_PER_REQUEST) {
+                changeCountSinceRequest = 1;
+                send(Requests.BARRIER);
+            }
+            send(message);
         }
-        outbox.addAll(messages);
         unconfirmedChangeCount += messages.size();
     }
 
@@ -189,6 +196,7 @@ public final class SwitchSession implements ControlLink {
         if (awaitedXid == NO_XID) {
             progressTick = driver.getTick();
         }
+        changeCountSinceRequest = 0;
         awaitedXid = nextXid;
         nextXid = nextXid == Integer.MAX_VALUE ? FIRST_REQUEST_XID : nextXid + 1;
         byte[] request = Wire.copyMessage(template);
@@ -232,19 +240,17 @@ public final class SwitchSession implements ControlLink {
             close("no reply for " + CLOSE_TIMEOUT_TICKS * SwitchDriver.TICK_INTERVAL_MS + " ms");
         } else if (!isSilent && handler != null && driver.isLeading()) {
             if (driver.getLastReplyTick() - progressTick >= SILENCE_TIMEOUT_TICKS
-                    || (delaysFewChanges(tick) && driver.haveOthersReplied(this))) {
+                    || (delaysChanges(tick) && driver.haveOthersReplied(this))) {
                 isSilent = true;
                 handler.onSilent();
-            } else if (tick - progressTick == SILENCE_TIMEOUT_TICKS || delaysFewChanges(tick + 1)) {
+            } else if (tick - progressTick == SILENCE_TIMEOUT_TICKS || delaysChanges(tick + 1)) {
                 driver.requestEchoes();
             }
         }
     }
 
-    private boolean delaysFewChanges(long tick) {
-        return unconfirmedChangeCount > 0
-                && getBacklogMs() <= SwitchDriver.TICK_INTERVAL_MS
-                && tick - progressTick >= SOLE_SILENCE_TIMEOUT_TICKS;
+    private boolean delaysChanges(long tick) {
+        return unconfirmedChangeCount > 0 && tick - progressTick >= SOLE_SILENCE_TIMEOUT_TICKS;
     }
 
     boolean hasRepliedSince(long tick) {
