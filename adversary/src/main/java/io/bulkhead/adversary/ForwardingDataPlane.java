@@ -127,6 +127,11 @@ public class ForwardingDataPlane implements DataPlane {
     }
 
     @Override
+    public void sendLocalToken(int switchNumber, int switchPort, long nonce) {
+        delegate.sendLocalToken(switchNumber, switchPort, nonce);
+    }
+
+    @Override
     public void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead) {
         delegate.readPortCounters(switchNumber, onRead);
     }

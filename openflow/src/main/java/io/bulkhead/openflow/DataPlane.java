@@ -180,6 +180,9 @@ public interface DataPlane {
     /** As {@link #sendLinkToken}, but the tables of the next switch return the token to the port that sent it. */
     boolean sendLoopbackToken(int switchNumber, int switchPort, long nonce);
 
+    /** Injects a link token into the switch's tables, as if it had arrived at an interior port. It crosses no link. */
+    void sendLocalToken(int switchNumber, int switchPort, long nonce);
+
     /** Passes the counters of a switch's ports to {@code onRead}; never, if the switch does not provide them. */
     void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead);
 

@@ -556,6 +556,18 @@ class InteriorVerificationTest {
         assertHealth(LOCAL, Level.DEGRADED, Cause.LATENCY_EXCEEDED);
     }
 
+    @Test
+    void latencyOnAllLinksOfADomainIsFound() {
+        startCluster(false);
+        fabric.getWires().stream()
+                .filter(wire -> wire.from().getDomain().equals("a")
+                        && wire.to().getDomain().equals("a"))
+                .forEach(wire -> fabric.setExtraLatency(wire, 100 * MILLISECOND_NS));
+        runSeconds(40);
+
+        assertHealth(LOCAL, Level.DEGRADED, Cause.LATENCY_EXCEEDED);
+    }
+
     /** Each data packet is replaced by a frame that the next switch counts and then drops. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)

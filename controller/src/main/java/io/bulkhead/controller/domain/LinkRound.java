@@ -4,8 +4,12 @@ import com.google.common.primitives.Longs;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.PortCounters;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
@@ -54,6 +58,11 @@ final class LinkRound {
     private final Long2ObjectMap<Measurement> measurementsByNonce = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<SwitchMeasurements> measurementsBySwitch = new Int2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<LinkToken> loopbacksByNonce = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2IntMap switchesByLocalNonce = new Long2IntOpenHashMap();
+
+    /** By switch: the time that its local token took, which bounds the delay that its control processor adds to any token. */
+    private final Int2LongMap localDelaysNs = new Int2LongOpenHashMap();
+
     private final List<LinkToken> tokensInFlight = new ArrayList<>();
     private final BitSet interruptedLinks = new BitSet();
 
@@ -87,6 +96,15 @@ final class LinkRound {
                     dataPlane.sendLoopbackToken(switchNumber, sent.direction.fromPort, sent.loopback.nonce);
                 }
             }
+            // It is the last, so a queue of the control processor delays it most.
+            measurements.outgoing.stream()
+                    .filter(sent -> sent.loopback != null)
+                    .findFirst()
+                    .ifPresent(sent -> {
+                        long nonce = environment.getRandom().nextLong();
+                        switchesByLocalNonce.put(nonce, (int) switchNumber);
+                        dataPlane.sendLocalToken(switchNumber, sent.direction.fromPort, nonce);
+                    });
             dataPlane.pingSwitch(
                     switchNumber,
                     () -> measurements.outgoing.forEach(sent -> sent.recordDeparture(environment.getTimeNs())));
@@ -120,6 +138,9 @@ final class LinkRound {
     /** Returns the direction in which the token was sent, or null if it is not a valid one of this round. */
     @Nullable
     LinkDirection recordArrival(long nonce) {
+        if (switchesByLocalNonce.containsKey(nonce)) {
+            localDelaysNs.put(switchesByLocalNonce.remove(nonce), environment.getTimeNs() - startNs);
+        }
         LinkToken loopback = loopbacksByNonce.get(nonce);
         if (loopback != null) {
             loopback.recordArrival(environment.getTimeNs());
@@ -174,7 +195,11 @@ final class LinkRound {
                     Math.max(findLeastExcessNs(sameSender, measurement), findLeastExcessNs(sameReceiver, measurement));
             direction.hasSharedDelay = Math.min(token.getExcessNs(), sharedNs) >= LinkDelayDetector.MIN_EXCESS_NS;
             direction.delay.addSample(
-                    Math.max(token.getExcessNs() - sharedNs, findConfirmedExcessNs(measurement)), nowNs);
+                    Longs.max(
+                            token.getExcessNs() - sharedNs,
+                            findConfirmedExcessNs(measurement),
+                            findExcessBeyondLocalTokensNs(measurement)),
+                    nowNs);
         } else if (token.isLost()) {
             boolean doesSenderPassTokens =
                     streamArrivedTokens(sameSender, measurement).findAny().isPresent();
@@ -189,6 +214,16 @@ final class LinkRound {
                 direction.addMissingToken(measurement.sentCount - measurement.receivedCount);
             }
         }
+    }
+
+    /** Returns 0 unless the local tokens of both ends have arrived. */
+    private long findExcessBeyondLocalTokensNs(Measurement measurement) {
+        LinkDirection direction = measurement.direction;
+        return localDelaysNs.containsKey(direction.fromSwitch) && localDelaysNs.containsKey(direction.toSwitch)
+                ? measurement.token.getExcessNs()
+                        - localDelaysNs.get(direction.fromSwitch)
+                        - localDelaysNs.get(direction.toSwitch)
+                : 0;
     }
 
     /**

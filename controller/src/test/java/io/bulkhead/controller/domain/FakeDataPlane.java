@@ -159,6 +159,9 @@ final class FakeDataPlane implements DataPlane {
     }
 
     @Override
+    public void sendLocalToken(int switchNumber, int switchPort, long nonce) {}
+
+    @Override
     public void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead) {}
 
     @Override

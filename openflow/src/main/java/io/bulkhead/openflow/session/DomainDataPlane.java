@@ -274,6 +274,14 @@ final class DomainDataPlane implements DataPlane {
     }
 
     @Override
+    public void sendLocalToken(int switchNumber, int switchPort, long nonce) {
+        ManagedSwitch managedSwitch = switches.get(switchNumber);
+        if (managedSwitch != null) {
+            managedSwitch.injectFrame(switchPort, Frames.encodeLinkToken(nonce));
+        }
+    }
+
+    @Override
     public void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead) {
         ManagedSwitch managedSwitch = switches.get(switchNumber);
         if (managedSwitch != null) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
 import org.projectfloodlight.openflow.protocol.OFErrorMsg;
 import org.projectfloodlight.openflow.protocol.OFRoleReply;
+import org.projectfloodlight.openflow.types.OFPort;
 import org.projectfloodlight.openflow.types.U64;
 
 /** Keeps one switch in its desired state during one term, across connections. */
@@ -192,6 +193,13 @@ final class ManagedSwitch implements SessionHandler {
         }
         getSession().send(Requests.createPacketOut(switchPort, frame));
         return true;
+    }
+
+    /** Has the switch's tables process {@code frame} as if it had arrived at {@code inPort}. */
+    void injectFrame(int inPort, byte[] frame) {
+        if (isConfirmedMaster()) {
+            getSession().send(Requests.createPacketOut(inPort, OFPort.TABLE.getPortNumber(), frame));
+        }
     }
 
     void recordProbe(int boundaryPort, int routeLabel) {

@@ -69,7 +69,11 @@ final class Requests {
     }
 
     static byte[] createPacketOut(int switchPort, byte[] frame) {
-        byte[] message = PacketMessages.createPacketOut(switchPort, Frames.getQueueId(frame), frame);
+        return createPacketOut(OFPort.CONTROLLER.getPortNumber(), switchPort, frame);
+    }
+
+    static byte[] createPacketOut(int inPort, int switchPort, byte[] frame) {
+        byte[] message = PacketMessages.createPacketOut(inPort, switchPort, Frames.getQueueId(frame), frame);
         Wire.setXid(message, UNTRACKED_XID);
         return message;
     }

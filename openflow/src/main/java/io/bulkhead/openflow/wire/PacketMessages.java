@@ -17,12 +17,12 @@ public final class PacketMessages {
     private PacketMessages() {}
 
     /** Queue 0 is a port's default, and is not set. */
-    public static byte[] createPacketOut(int port, int queueId, byte[] frame) {
+    public static byte[] createPacketOut(int inPort, int port, int queueId, byte[] frame) {
         int actionsLength = (queueId == 0 ? 0 : SET_QUEUE_ACTION_LENGTH) + OUTPUT_ACTION_LENGTH;
         MessageWriter writer = new MessageWriter(
                         Wire.PACKET_OUT, PACKET_OUT_ACTIONS_OFFSET + actionsLength + frame.length)
                 .writeU32(NO_BUFFER)
-                .writeU32(EntryWriter.CONTROLLER_PORT)
+                .writeU32(inPort)
                 .writeU16(actionsLength)
                 .padToAlignment();
         if (queueId != 0) {
