@@ -18,6 +18,9 @@ One simple attempt counted as received on a link no more than its switch had sen
 which a neighbour can send faster than a switch reports them, and the traffic of the switch's own hosts would still hide the loss. A counter for each flow at its last switch was not tried.
 
 Nothing checks that BFD is on, and OpenFlow 1.3 has no message that shows it: a working port has `OFPPS_LIVE` either way.
+An experiment on Open vSwitch confirmed that: the port descriptions were equal. Only the port counters differed, by 22 frames in 5 s on an idle link, against none.
+No check was built on that. Any traffic hides the difference, and a switch need not count its liveness frames, so a correct one would raise the alarm. Tokens cross a working link
+with or without BFD. They show its absence only after a silent cut, as `interior_link_lossy`.
 
 **Tests.** `LinkDetectorTest.provesRandomLossOfFewPackets`, `BlockedPortTest`, and in `InteriorVerificationTest`: `flappingLinkDoesNotDelayTheDetectionOfAnother`,
 `totalLossOnTheOnlyLinkOfASwitchIsFound`, `interiorCableInABoundaryOrAccessPortIsMiscabled`, `accessPortThatCannotBeReportedIsUnknown`.

@@ -32,6 +32,17 @@ A late token costs more pings.
 
 **Fix.** Such links also get [loopback tokens](../docs/verification.md#links), which bypass the processor of one end.
 
-**Cost.** Two more tokens for each such link and round. A link is still missed if all links of both its ends are slow.
+**Cost.** Two more tokens for each such link and round.
 
 **Test.** `InteriorVerificationTest.latencyOnAllLinksOfASwitchIsFound`.
+
+## Latency on all links of both ends
+
+**Cause.** The loopback tokens of such a link are no later than its senders' other tokens explain, so it looked like two slow control processors.
+
+**Fix.** A switch that sends loopback tokens also gets a local token, which a packet-out injects into its tables. It crosses the control processor both ways, and no link, so its whole
+round trip bounds what that processor adds. A link's excess beyond the local tokens of both ends counts.
+
+**Cost.** One more packet-out for each such switch and round. This estimate is too low by two more round trips to the switches. It was not run on hardware.
+
+**Test.** `InteriorVerificationTest.latencyOnAllLinksOfADomainIsFound`.

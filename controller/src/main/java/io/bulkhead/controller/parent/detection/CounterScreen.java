@@ -187,8 +187,11 @@ final class CounterScreen {
                 && 2 * excess > sentCount;
         boolean isBusy = packetsPerSecond >= BUSY_PACKETS_PER_SECOND;
         // A flow whose period is that of the sweeps has equally many packets in flight in successive ones.
-        boolean isLasting = lastDifference > cells[pair + MAX_DIFFERENCE]
-                && (isBusy || sentCount == 0 || minDifference > lastDifference);
+        // The skew of two reads adds one more, so while packets arrive, an excess of two must last.
+        boolean isGrowing = cells[downstream + INCREMENT] == 0
+                ? minDifference > lastDifference
+                : Math.min(minDifference, lastDifference) > cells[pair + MAX_DIFFERENCE] + 1;
+        boolean isLasting = lastDifference > cells[pair + MAX_DIFFERENCE] && (isBusy || sentCount == 0 || isGrowing);
         boolean isDrift = sampleCount > 2
                 && excess > 0
                 && (isLasting || cells[pair + HAS_DRIFTED] != 0 || (isBusy && !hasShownSign));
