@@ -12,7 +12,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - Beside a paused domain a cut takes 5.6 s at p99 (4.6 s for 0.2.0), and the second of two cuts 6 s (2.3 s).
 - A cut while the parent is down takes 23 to 47 s at p99 (16 to 18 s for 0.2.0), and surviving standbys forward only after 2.4 s. See [its profile](bug-slow-large-reroutes.md).
   The restarted parent also runs its longer warm-up then, and its compilers have a low priority.
-- Two switches that [hang together](bug-hung-switch-delays-reroute.md), or one with over 250 unconfirmed changes, delay a reroute by 3 to 4 s.
+- Two switches that [hang together](bug-hung-switch-delays-reroute.md) delay a reroute by 3 to 4 s.
 - A restarted parent acknowledges changes again after about 10 s. The lab's final listing then takes a minute.
 - Slower than 0.2.0: the cut without plans (2.3 to 3.0 s, against 1.3 s), the outage with a standby (223 ms against 88) and requests while
   plans are built (188 ms against 74). The slowest flow takes 3 to 20 s.
@@ -33,7 +33,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 - A flow can show `deleted` because [a lying region says so](bug-early-deleted.md).
 - A flow stays `ok` although a switch with correct tables [drops its packets](bug-late-interior-findings.md), or although it is [above its latency bound](bug-latency-above-bound.md),
-  if all links of two adjacent switches are slow, or a widely varying delay exceeds the bound by less than 10 ms.
+  if a widely varying delay exceeds the bound by less than 10 ms.
 - A [repaired path can be shut](bug-repaired-path-shut.md) for up to 0.9 s after its repair.
 - A false refusal is possible [beside an overloaded region](bug-refusals-of-slow-or-orphaned-region.md), and for the capacity of failed transit routes while the top group is down.
 - A flow that moves counts twice on a port with [stale paths](bug-stale-path-closes-port.md).
