@@ -24,6 +24,7 @@ import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Packet;
+import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -351,6 +352,19 @@ class RestoredParentTest {
         assertThat(flows).map(flow -> getRecord(cluster, flow).getPathsList()).isEqualTo(paths);
         assertThat(getRecord(cluster, deleted).getState()).isEqualTo(FlowState.DELETED);
         assertThat(fabric.walkTables(FlowKey.of(deleted), false)).isNull();
+    }
+
+    /** The region learns the old path's bandwidth from a meter, and the new request needs all of it as a credit. */
+    @Test
+    void flowGrowsToItsLinkAfterItsRegionAndSourceLoseTheirDisks() {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, Map.of("a", "west", "b", "west", "c", "east"), "200/2000 a b", "200 b c");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "c").setBandwidthKbps(1_000), 2_000);
+
+        List.of("west", "a").forEach(id -> fixture.cluster.getGroup(id).loseDisks(false, SECOND_NS));
+        fixture.putFlow(flow.toBuilder().setBandwidthKbps(2_000), 15_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
     }
 
     @Test

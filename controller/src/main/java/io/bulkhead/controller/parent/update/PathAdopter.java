@@ -213,13 +213,21 @@ final class PathAdopter {
         return hasProvisionalKey(surveyed) && isKnown ? direction.getPathsRevision() : surveyed.getPathsRevision();
     }
 
+    /** A meter gives a little less than its path's bandwidth, which may be that of an earlier request. */
+    private static int resolveBandwidthKbps(Flow direction, int listedKbps) {
+        InheritedFlow inherited = direction.getInherited();
+        return Stream.concat(
+                        Stream.of(direction.getSpec().getBandwidthKbps()),
+                        inherited == null ? Stream.empty() : inherited.assignedBandwidthsKbps.stream())
+                .filter(kbps -> kbps >= listedKbps && kbps - listedKbps <= DataPlane.SwitchRules.MAX_RATE_ERROR_KBPS)
+                .findFirst()
+                .orElse(listedKbps);
+    }
+
     private @Nullable Path addPath(Flow direction, SurveyedPath listed, long nowNs) {
-        int specKbps = direction.getSpec().getBandwidthKbps();
-        boolean isEstimate = listed.getBandwidthKbps() < specKbps
-                && specKbps - listed.getBandwidthKbps() <= DataPlane.SwitchRules.MAX_RATE_ERROR_KBPS;
         PathRecord.Builder record = PathRecord.newBuilder()
                 .setVersion(listed.getVersion())
-                .setBandwidthKbps(isEstimate ? specKbps : listed.getBandwidthKbps())
+                .setBandwidthKbps(resolveBandwidthKbps(direction, listed.getBandwidthKbps()))
                 .setFirstLegId(listed.getFirstLegId());
         RouteRecord route = findRoute(direction, listed);
         if (route != null) {
