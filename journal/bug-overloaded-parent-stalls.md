@@ -25,7 +25,7 @@ Single runs of `wolders` with timers in the controller, on 32 vCPUs (AMD EPYC):
 | 60 ms | `fiber-cut-double`, 16 vCPUs | 4 to 6 | 4,230 of 42,935 flows never rerouted; 20,059 pending |
 | 1 s | the same | 0.3 to 1.1 | 7 never rerouted; 6 pending; the final listing still failed |
 | 1 s | `fiber-cut-parent-down` | 0.1 to 2.9 | passed; p99 24.7 s |
-| The controller skips steps for a third of the lag | `blackhole` | up to 1 | no false refusal, but 646 unexplained losses. It delays an idle controller too, so it was dropped. |
+| The controller skips steps for a third of the lag | `blackhole` | up to 1 | no false refusal, but 646 unexplained losses, not traced. It delays an idle controller too, so it was dropped. |
 | The lag (chosen) | `blackhole` | up to 1.2 | passed |
 
 So `FindingTracker` was not the cause: with fewer steps it takes 0 to 4% of the thread.

@@ -63,6 +63,9 @@ None was kept. Another order of the same work does not help, so a fix must remov
 | No planning beside more than 256 updates | 0 (15), 46 (485) |
 | The same, and no retry starts in a storm | 0 (15), 110 (164); with 1,024 retries at a time, 35 (297) |
 
+The last run also had 2,141 `unexplained_loss`. The three that were printed are packets sent 0.3 s before the compromise, and dropped inside the compromised carrier.
+So the lab's switches had probably fallen that far behind.
+
 Neither further change ended the proofs sooner. The lab's judge still counts 4,700 to 7,400 flows as falsely refused at some time.
 
 **Not tried.** Only the leader searches, as in 0.2.0, whose storm is half as long. One proof serves all flows behind the same cut. Successful trials that

@@ -179,7 +179,7 @@ final class NetworkUpdateTest {
         for (String name : ProcessNames.getReplicaNames("north")) {
             hosts.getProcess(name).writeInventory(applied);
         }
-        ReplicaStorage.restore(backup, data);
+        ReplicaStorage.restore(backup, "north", data);
 
         startReplicas();
 

@@ -12,10 +12,13 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /** The files of one running replica, which it locks against other processes. docs/replication.md has the layout. */
 final class ReplicaDirectory implements Closeable {
@@ -225,6 +228,15 @@ final class ReplicaDirectory implements Closeable {
         String description = identity.lines().findFirst().orElse("");
         return identity.equals(addChecksum(description))
                 && description.startsWith("format=" + OLDEST_FORMAT_VERSION + " ");
+    }
+
+    /** Returns null if the identity is corrupt. */
+    static @Nullable String findGroupId(Path directory) throws IOException {
+        String identity = readIdentity(directory);
+        Matcher group = Pattern.compile(" group=(\\S+) ").matcher(identity);
+        return identity.equals(addChecksum(identity.lines().findFirst().orElse(""))) && group.find()
+                ? group.group(1)
+                : null;
     }
 
     private static String readIdentity(Path directory) throws IOException {

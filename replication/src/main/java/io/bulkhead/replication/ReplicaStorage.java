@@ -79,10 +79,10 @@ public final class ReplicaStorage {
     }
 
     /**
-     * Creates {@code directory}, which must be absent or empty, from a backup of any replica of the same group. The
+     * Creates {@code directory}, which must be absent or empty, from a backup of any replica of {@code groupId}. The
      * other replicas start with empty directories and copy the data from this one.
      */
-    public static void restore(Path backupFile, Path directory) throws IOException {
+    public static void restore(Path backupFile, String groupId, Path directory) throws IOException {
         Path destination = directory.toAbsolutePath().normalize();
         Files.createDirectories(destination);
         if (!listFiles(destination).isEmpty()) {
@@ -95,6 +95,11 @@ public final class ReplicaStorage {
             }
             for (ZipEntry entry : Collections.list(zip.entries())) {
                 extract(zip, entry, staging);
+            }
+            String backupGroupId = ReplicaDirectory.findGroupId(staging);
+            if (backupGroupId != null && !backupGroupId.equals(groupId)) {
+                throw new IOException(
+                        "file " + backupFile + " is a backup of group " + backupGroupId + ", not of " + groupId);
             }
             Files.write(destination.resolve(ReplicaDirectory.RESTORED_MARKER), new byte[0]);
             for (String name : List.of(ReplicaDirectory.IDENTITY_FILE, ReplicaDirectory.RAFT_DIRECTORY)) {

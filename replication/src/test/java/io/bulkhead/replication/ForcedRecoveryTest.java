@@ -105,7 +105,7 @@ class ForcedRecoveryTest extends GroupFixture {
         for (TestReplica replica : group.getReplicas()) {
             replica.eraseDisk();
         }
-        ReplicaStorage.restore(backup, group.get(0).getDirectory());
+        ReplicaStorage.restore(backup, "group", group.get(0).getDirectory());
         group.startAll();
     }
 }

@@ -30,7 +30,7 @@ class ReplicaStorageTest extends GroupFixture {
             replica.eraseDisk();
         }
 
-        ReplicaStorage.restore(backup, group.get(2).getDirectory());
+        ReplicaStorage.restore(backup, "group", group.get(2).getDirectory());
         group.startAll();
 
         assertThat(group.awaitTermAfter(lastTerm).getValues()).isEqualTo(group.getCommittedValues());
@@ -84,10 +84,13 @@ class ReplicaStorageTest extends GroupFixture {
                 .hasMessageContaining("already exists");
         assertThatThrownBy(() -> ReplicaStorage.backUp(directory, directory.resolve("other.zip")))
                 .hasMessageContaining("does not belong to a replica");
-        assertThatThrownBy(() -> ReplicaStorage.restore(backup, replicaDirectory))
+        assertThatThrownBy(() -> ReplicaStorage.restore(backup, "group", replicaDirectory))
                 .hasMessageContaining("is not empty");
-        assertThatThrownBy(() -> ReplicaStorage.restore(textFile, directory.resolve("new")))
+        assertThatThrownBy(() -> ReplicaStorage.restore(textFile, "group", directory.resolve("new")))
                 .hasMessageContaining("is not a backup");
+        assertThatThrownBy(() -> ReplicaStorage.restore(backup, "other", directory.resolve("new")))
+                .hasMessageContaining("is a backup of group group, not of other");
+        assertThat(directory.resolve("new")).isEmptyDirectory();
         assertThatThrownBy(() -> ReplicaStorage.forceRecovery(replicaDirectory))
                 .hasMessageContaining("no replica is recovering");
     }

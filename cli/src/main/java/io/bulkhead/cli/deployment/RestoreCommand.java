@@ -27,11 +27,12 @@ public final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ProcessDirectory replica = new ProcessDirectory(directory);
-        if (replica.readConfig(ControllerConfig.class).isParent()) {
+        ControllerConfig config = replica.readConfig(ControllerConfig.class);
+        if (config.isParent()) {
             rejectRaftBackup();
             DiskStore.restore(file, replica.getDataDirectory());
         } else {
-            ReplicaStorage.restore(file, replica.getDataDirectory());
+            ReplicaStorage.restore(file, config.group(), replica.getDataDirectory());
         }
         return 0;
     }
