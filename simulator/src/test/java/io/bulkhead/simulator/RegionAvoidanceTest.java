@@ -75,11 +75,32 @@ class RegionAvoidanceTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowLeavesAndEntersTheRegionOfItsDestination() {
         assertDeliveryWithin(
                 10_000,
                 createFixture(Behavior.SESSION_FLAP, "s b/a c d t x", "900 s c b t; 20 c a x d b; 385 t b; 684 x t"));
+    }
+
+    /** The route lies inside one region, or visits the liar's region twice, or the liar has three ports. */
+    @ParameterizedTest
+    @CsvSource({
+        "SESSION_FLAP, a d s t x/b c, 900 s b d t; 20 s a x c d; 717 x d",
+        "SELECTIVE_BLACKHOLE, a s t x/b/d, 900 s b a t; 20 s d x a; 346 x s",
+        "SELECTIVE_BLACKHOLE, a b s t x/c d, 900 s d a t; 20 d b c x a; 669 c x; 410 c x",
+        "SELECTIVE_BLACKHOLE, b c t/d s x, 900 s b d c t; 20 b x d; 666 b d",
+        "SELECTIVE_BLACKHOLE, b d/c s t x, 900 s b c d t; 20 s x b; 445 c x; 639 x b"
+    })
+    void flowLeavesAndEntersTheRegionOfItsSource(Behavior behavior, String regions, String chains) {
+        assertDeliveryWithin(10_000, createFixture(behavior, regions, chains));
+    }
+
+    /** The liar has two ports, and has used up its region's two deadlines before the flow tries the port of a. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowCrossesTheRegionOfALiarWithSeveralPorts() {
+        assertDeliveryWithin(
+                10_000,
+                createFixture(Behavior.SESSION_FLAP, "a x/b d s t", "900 s b a d t; 20 s x a; 169 x b; 601 a t"));
     }
 
     @Test
