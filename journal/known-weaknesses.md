@@ -34,3 +34,6 @@ The nonces that verify new routes stay public: a secret would add a message to e
 
 A ceiling on the sum of a domain's legs. A ceiling for each pair of ports bounds little, since all pairs share the interior. Minimum cuts
 would bound it, but they need their own reservations, refusals, retries and plan overlays, and disclose more of the interior. Every flow that this lie harms crosses the liar.
+
+A later look, by reading only, found three more obstacles. `Reservations` could charge each cut as it does a link, but it still counts failed and draining paths that a domain has freed, so an honest
+domain would be refused after a cut. A region's cuts do not follow from its members' widest paths. And first legs, last legs and local flows use the same interior at places that no contract names, so a liar could still overbook it.

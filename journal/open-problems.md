@@ -44,7 +44,6 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
   stayed for 30 s on a region's child with `session_flap`.
 - If the top group and every child return with old disks, and all later flows are local, [nothing shows the loss](bug-unnoticed-parent-loss.md).
 
-By reading only: `Planner.hasImpairedPathIn` rejects a move to a slow route that is within the flow's bound.
 Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 
 ## Lost packets
@@ -63,8 +62,8 @@ Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 - A liar can interrupt another domain's route that its region has really lost. This and smaller ones are under "Known weaknesses" in `docs/security.md`.
 - A working path that its lying source has [denied](denied-paths.md) is removed before its replacement. On a slow machine that can be over 2 s after the
   release, which is a violation. One of 11 runs of `region-forge`, on a much slower machine, removed 41 paths late and ended with 633 false refusals. It is untraced.
-- A liar's false shared SRLGs can get other members of a [diversity group](flow-rules.md) refused.
-- A flow with an endpoint in a liar's region may not [get around the liar](bug-region-keeps-liar.md) if it must leave that region and enter it again. In a sweep of small three-tier networks, 2 of 1,000 flows were still down after 15 s.
+- A liar's interior risks [take the budget of other plans](bug-false-risks-take-budget.md).
+- A flow may not [get around a liar](bug-region-keeps-liar.md) that has several ports of a region which the flow needs. In a sweep of small three-tier networks, 5 of 4,433 flows were still down after 15 s.
 - One domain's hidden latency [makes its whole region suspect](bug-hidden-latency-blames-region.md).
 - A released liar can [hide behind a suspect neighbour](bug-released-liar-stays-healthy.md).
 - After a release, a region that has ignored `domain` diversity is [not found](bug-wrong-legs-after-release.md).

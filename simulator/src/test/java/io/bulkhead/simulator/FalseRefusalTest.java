@@ -186,7 +186,6 @@ class FalseRefusalTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void falseSharedSrlgRefusesNoOtherGroupMember() {
         checkState(putSecondMember(false) == FlowState.INSTALLED);
 

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.inspection;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.UnsignedInts;
@@ -144,6 +145,7 @@ final class InspectionRounds {
     private LegProperties joinLegs(Round round, InspectedPart part) {
         LegProperties.Builder joined = LegProperties.newBuilder().setIsInvalid(part.sharesBoundaryLink());
         IntSet srlgs = new IntAVLTreeSet();
+        IntSet contractedSrlgs = new IntAVLTreeSet();
         long latencyUs = 0;
         for (PathPart.Visit visit : part.listVisits(topology)) {
             LegProperties leg =
@@ -158,7 +160,15 @@ final class InspectionRounds {
                     .limit(MAX_SRLGS_PER_LEG)
                     .mapToInt(Integer::intValue)
                     .filter(topology::hasSrlg)
-                    .forEach(srlgs::add);
+                    .forEach(srlg -> {
+                        srlgs.add(srlg);
+                        if (topology.permitsSrlg(visit.domain(), srlg)
+                                && leg.getUncontractedSrlgsList().stream()
+                                        .limit(MAX_SRLGS_PER_LEG)
+                                        .noneMatch(other -> other == srlg)) {
+                            contractedSrlgs.add(srlg);
+                        }
+                    });
             for (Bottleneck bottleneck : Iterables.limit(leg.getBottlenecksList(), MAX_BOTTLENECKS_PER_LEG)) {
                 joined.addBottlenecks(
                         createBottleneck(visit.domain(), bottleneck.getId(), bottleneck.getAvailableKbps()));
@@ -167,6 +177,7 @@ final class InspectionRounds {
             if (link != PathPart.NO_LINK && !topology.isOuterLink(link >> 1)) {
                 latencyUs += topology.getLatencyUs(link);
                 srlgs.addAll(topology.getLink(link >> 1).getSharedSrlgsList());
+                contractedSrlgs.addAll(topology.getLink(link >> 1).getSharedSrlgsList());
                 // A group that has lost state may count both a flow's logged path and its retained hops.
                 if (!parent.counters().isRecovering()
                         && parent.ledger().getReservedKbps(link) > topology.getCapacityKbps(link)) {
@@ -177,6 +188,7 @@ final class InspectionRounds {
         }
         return joined.setLatencyUs(Ints.saturatedCast(latencyUs))
                 .addAllSharedSrlgs(srlgs)
+                .addAllUncontractedSrlgs(Sets.difference(srlgs, contractedSrlgs))
                 .build();
     }
 
