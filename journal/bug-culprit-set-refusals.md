@@ -11,6 +11,10 @@ the honest one. Others stayed refused for 88 s after the fault had ended and the
 | A release did not remove the set, and its expiry was no change for the top group. | A release of a member or of the region removes it. Each removal causes an advertisement, and so retries. |
 | The correction did not say why it was inconclusive. | It has `omits_faulty_domain`, which gives `domain_unavailable`. |
 
-**Cost.** A new field in corrections. The top group may need one round for each pair of ports whose legs cross the whole set.
+**Second fix.** Another model-made tester found two cases that this missed. A member in the middle of the leg was still excluded for all ports, although other ports had a leg through it that
+avoided another member. And a member at a port of both legs of a diverse flow was taken for one in the middle. The region now tries each member in turn, and its correction
+counts the legs that avoid any one of them (`RegionNegotiation.dropOneDomain`). It no longer distinguishes members by their position.
+
+**Cost.** A new field in corrections. A request that crosses a whole set takes up to one search, and one set of rows, for each member.
 
 **Test.** `CulpritSetTest`. Both of the tester's cases passed in one rerun each.

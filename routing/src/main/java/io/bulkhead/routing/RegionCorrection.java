@@ -40,6 +40,7 @@ final class RegionCorrection {
 
     private final RegionPathFinder finder;
     private final int[] terminals;
+    private final int maxAlternativeCount;
     private final Set<Origin> origins = new LinkedHashSet<>();
     private final List<Alternative> alternatives = new ArrayList<>();
 
@@ -48,6 +49,7 @@ final class RegionCorrection {
 
     private RegionCorrection(Demand demand, RegionPathFinder finder, LegRequest request, int leafCount) {
         this.finder = finder;
+        maxAlternativeCount = request.getSidesCount() == 1 ? 1 : MAX_ALTERNATIVE_COUNT;
         int[] ports = RegionAdvertisement.listPortTerminals(demand.topology());
         boolean isLocal = !demand.isOutside(demand.sourceDomain()) && !demand.isOutside(demand.destinationDomain());
         terminals = isLocal ? IntSets.add(ports, Terminal.ofEndpoint(demand.destinationEndpoint())) : ports;
@@ -97,7 +99,7 @@ final class RegionCorrection {
         Alternative added = new Alternative(latenciesUs.toIntArray(), leaf.failedSide());
         if (alternatives.stream().noneMatch(alternative -> alternative.covers(added))) {
             alternatives.removeIf(added::covers);
-            if (alternatives.size() < MAX_ALTERNATIVE_COUNT || !mergeAlternative(added)) {
+            if (alternatives.size() < maxAlternativeCount || !mergeAlternative(added)) {
                 alternatives.add(added);
             }
         }

@@ -33,6 +33,11 @@ public final class RegionNegotiation {
     private final BitSet excludedDomains;
     private final Findings findings = new Findings();
     private final BitSet domainsDroppedForRequest = new BitSet(0);
+
+    /** Of the latest {@link #dropOneDomain}: its domains, and the index of the one that is dropped. */
+    private List<Integer> culprits = List.of();
+
+    private int culpritIndex;
     private @Nullable Candidate candidate;
     private int answeredCount;
     private boolean omitsFaultyDomain;
@@ -84,10 +89,31 @@ public final class RegionNegotiation {
         candidate = null;
     }
 
-    /** As {@link #dropDomain}, but the correction still counts the legs through {@code domain}, so the parent tries other ports. */
-    public void dropDomainForRequest(int domain) {
+    /**
+     * As {@link #dropDomain}, for the first of {@code domains} without which legs exist. The correction counts the legs that
+     * avoid any one of them, since other ports may need another choice.
+     */
+    public void dropOneDomain(List<Integer> domains) {
+        if (domains.size() == 1) {
+            dropDomain(domains.get(0));
+            return;
+        }
+        culprits = domains;
+        culpritIndex = 0;
+        dropCulprit();
+    }
+
+    private void dropCulprit() {
+        int domain = culprits.get(culpritIndex);
+        domainsDroppedForRequest.set(domain, !findings.droppedDomains.get(domain));
         dropDomain(domain);
-        domainsDroppedForRequest.set(domain);
+    }
+
+    private void dropNextCulprit() {
+        int previous = culprits.get(culpritIndex++);
+        findings.droppedDomains.set(previous, !domainsDroppedForRequest.get(previous));
+        domainsDroppedForRequest.clear(previous);
+        dropCulprit();
     }
 
     /** Returns an Ask, an answer, or {@link Step.Invalid}, after which the search can go on with {@link #dropDomain}. */
@@ -198,11 +224,18 @@ public final class RegionNegotiation {
         } else if (admitsAvoided) {
             avoidedLastResorts = new BitSet();
         }
+        if (offer == null && next == null && culpritIndex + 1 < culprits.size()) {
+            dropNextCulprit();
+            if (findings.admitsLastResorts) {
+                admitNeededLastResorts(finder);
+            }
+            return searchAgain(finder, null);
+        }
         boolean hasDroppedDomains = !findings.droppedDomains.isEmpty();
         findings.droppedDomains.andNot(domainsDroppedForRequest);
         // The correction holds for all of the flow's candidates, so no exclusion may raise it.
-        if (findings.discardExclusions() || next != null || admitsAvoided || !domainsDroppedForRequest.isEmpty()) {
-            leaves = List.of(new PairSearch.Leaf(createConstraints(), 0));
+        if (findings.discardExclusions() || next != null || admitsAvoided || !culprits.isEmpty()) {
+            leaves = createRootLeaves();
         }
         CostCorrection.Builder correction = RegionCorrection.build(demand, finder, request.message, leaves);
         request.message.getSidesList().forEach(side -> correction.addAssumedSrlgs(listAssumedSrlgs(side)));
@@ -219,6 +252,19 @@ public final class RegionNegotiation {
         Step.Answered result = offer == null ? NO_LEG_AT_ALL : offer;
         return new Step.Answered(
                 result.answer().toBuilder().setCorrection(correction).build(), result.legs(), result.reverseLegs());
+    }
+
+    private List<PairSearch.Leaf> createRootLeaves() {
+        List<PathConstraints> sides = createConstraints();
+        return culprits.isEmpty()
+                ? List.of(new PairSearch.Leaf(sides, 0))
+                : culprits.stream()
+                        .map(domain -> new PairSearch.Leaf(
+                                sides.stream()
+                                        .map(side -> side.withoutDomain(domain))
+                                        .toList(),
+                                0))
+                        .toList();
     }
 
     /** A liar's neighbours are last resorts too. One of them that the legs need must not bring the liar back in. */

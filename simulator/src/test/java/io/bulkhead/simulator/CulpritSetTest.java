@@ -3,6 +3,7 @@ package io.bulkhead.simulator;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
@@ -67,6 +68,27 @@ class CulpritSetTest {
         assertThat(fixture.isRoutedThrough(flow, "g")).isTrue();
     }
 
+    @Test
+    void newFlowTakesTheDetourThroughTheHonestMiddleMember() {
+        startBlackhole("200 a c b h e,200 f c,200 h d,900 a g b,900 f g", true);
+
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(fixture.isRoutedThrough(flow, "g")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SERIES + ",900 b g e,900 g d", "200 a c b e,200 f c,200 b d,900 a g b,900 f g"})
+    void diverseFlowTakesTwoDetoursThroughTheHonestMember(String chains) {
+        startBlackhole(chains + "," + chains + ",100 a a,100 b b,100 c c,100 g g,100 e e", true);
+
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e").addDiversity(Diversity.LINK), 2_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(fixture.isRoutedThrough(flow, "g")).isTrue();
+    }
+
     private void refuseFlowsAndEndBlackhole() {
         startBlackhole(SERIES);
         checkState(flows.stream().allMatch(flow -> fixture.getRecord(flow).getState() == FlowState.REFUSED));
@@ -74,11 +96,15 @@ class CulpritSetTest {
     }
 
     private void startBlackhole(String chains) {
+        startBlackhole(chains, false);
+    }
+
+    private void startBlackhole(String chains, boolean passesProbes) {
         fixture = new ChainFixture(
                 Conditions.FAST,
                 Map.of(
-                        "a", "west", "f", "north", "b", "middle", "c", "middle", "g", "middle", "d", "south", "e",
-                        "east"),
+                        "a", "west", "f", "north", "b", "middle", "c", "middle", "g", "middle", "h", "middle", "d",
+                        "south", "e", "east"),
                 chains.split(",", -1));
         for (String source : List.of("a", "f")) {
             for (String destination : List.of("d", "e")) {
@@ -89,7 +115,7 @@ class CulpritSetTest {
         }
         flows.forEach(fixture::startTraffic);
         fixture.runForMs(2_000);
-        fixture.dropPackets(false, wire -> wire.from().getDomain().equals("c"));
+        fixture.dropPackets(passesProbes, wire -> wire.from().getDomain().equals("c"));
         fixture.runForMs(13_000);
     }
 }

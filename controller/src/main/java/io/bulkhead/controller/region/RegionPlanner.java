@@ -15,7 +15,6 @@ import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveReply;
-import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.Cut;
 import io.bulkhead.routing.RegionNegotiation;
 import io.bulkhead.routing.RegionRequest;
@@ -442,7 +441,7 @@ final class RegionPlanner {
         List<Integer> culprits = culpritSets.findCrossedSet(
                 domain -> ask.domains().get(domain) && !request.resolved.hasEndpointIn(domain));
         if (!culprits.isEmpty()) {
-            avoidCulprit(Objects.requireNonNull(request.negotiation), culprits, ask);
+            Objects.requireNonNull(request.negotiation).dropOneDomain(culprits);
             holdLinks(request, IntArrays.EMPTY_ARRAY);
             queueSearch(request);
             return;
@@ -475,28 +474,6 @@ final class RegionPlanner {
                 .getYieldingRepairs()
                 .beginParentRequest(
                         request.reserve.hasRepairRank() ? request.reserve.getRepairRank() : RepairRanks.COUNT);
-    }
-
-    /** Prefers a domain in the middle of a leg. One at a port may serve the parent's other ports without the rest of the set. */
-    private void avoidCulprit(RegionNegotiation negotiation, List<Integer> culprits, Step.Ask ask) {
-        int domain = culprits.size() == 1 ? culprits.get(0) : findMiddleDomain(culprits, ask);
-        if (domain >= 0) {
-            negotiation.dropDomain(domain);
-        } else {
-            negotiation.dropDomainForRequest(culprits.get(0));
-        }
-    }
-
-    /** Returns one of {@code domains} that has two of the links of {@code ask}, or -1. */
-    private int findMiddleDomain(List<Integer> domains, Step.Ask ask) {
-        BoundaryTopology topology = context.topology();
-        return domains.stream()
-                .filter(domain -> Arrays.stream(ask.directedLinks())
-                                .filter(link -> topology.findExit(domain, link >> 1) >= 0)
-                                .count()
-                        > 1)
-                .findFirst()
-                .orElse(-1);
     }
 
     /** Returns false, and keeps the earlier links, if {@code links} no longer have room. */
