@@ -6,18 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.adversary.Behavior;
 import io.bulkhead.adversary.Lie;
 import io.bulkhead.protocol.TrustState;
+import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every route through the liar x crosses its honest neighbour a, so their region suspects both. */
 class RepeatedLieTest {
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void releasedLiarBecomesSuspectAgainBesideASuspectNeighbour() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releasedLiarBecomesSuspectAgainBesideASuspectNeighbour(boolean hasRegionFailover) {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST,
                 Map.of("s", "west", "a", "middle", "x", "middle", "t", "east", "p", "north", "q", "south"),
@@ -35,6 +36,10 @@ class RepeatedLieTest {
         fixture.cluster.setLie("x", Optional.empty());
         fixture.runForMs(3_000);
         fixture.cluster.getOperator().releaseDomain("x");
+        if (hasRegionFailover) {
+            fixture.runForMs(1_000);
+            fixture.cluster.getGroup("middle").injectFault(Group.Fault.KILL, 500 * ChainFixture.MS, true);
+        }
         fixture.runForMs(22_000);
         checkState(getMemberState(fixture, "x") == TrustState.HEALTHY);
         checkState(getMemberState(fixture, "a") == TrustState.SUSPECT);

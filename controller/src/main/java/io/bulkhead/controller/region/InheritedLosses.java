@@ -96,18 +96,15 @@ final class InheritedLosses {
 
     /**
      * A single liar is on every lossy route. If several children are, all become suspect, which bars less than the parent
-     * would. One that is barred or absent already explains the losses.
+     * would.
      */
     private void blameChildren(long nowNs) {
         int maxCount = Ints.max(lossCounts);
         List<Child> culprits = context.children().getAll().stream()
                 .filter(child -> maxCount > 0 && lossCounts[child.number] == maxCount)
                 .toList();
-        List<Child> known = culprits.stream()
-                .filter(child -> child.getSession() == null
-                        || context.trust().isSuspect(child.number)
-                        || context.trust().getExcludedDomains().get(child.number))
-                .toList();
+        List<Child> blamed =
+                culprits.stream().filter(child -> isBlamed(child, culprits)).toList();
         if (culprits.size() > 1
                 && totalLossBalance > 0
                 && culprits.stream().allMatch(child -> child.getSession() != null && !child.isRegion)) {
@@ -115,8 +112,9 @@ final class InheritedLosses {
             culpritSets.addSet(culprits.stream().map(child -> child.number).toList(), latest.createdNs, nowNs);
         }
         String detail = "the group above saw " + maxCount + " routes through it lose packets";
-        for (Child child : known.isEmpty() ? culprits : known) {
+        for (Child child : blamed) {
             if (child.getSession() != null) {
+                boolean isNewEvidence = culprits.size() == 1 || !context.trust().isSuspect(child.number);
                 // The parent chooses the ports, so it would go on using a last resort, and then suspect the whole
                 // region.
                 if (culprits.size() == 1 && totalLossBalance > 0 && !child.isRegion) {
@@ -125,7 +123,37 @@ final class InheritedLosses {
                 // Not a weak suspicion, which would lapse while the parent still remembers its accusation.
                 attribution.blameDomain(
                         child.number, Objects.requireNonNull(lossyRoutes[child.number]), detail, false, nowNs);
+                if (isNewEvidence) {
+                    context.trust().setCosuspects(child.number, listOtherNumbers(blamed, child));
+                }
             }
         }
+    }
+
+    private static List<Integer> listOtherNumbers(List<Child> children, Child excluded) {
+        return children.stream()
+                .map(child -> child.number)
+                .filter(number -> number != excluded.number)
+                .toList();
+    }
+
+    /**
+     * A culprit that is barred or absent already explains the losses, unless it became suspect together with {@code child}:
+     * that suspicion may be due to {@code child}, which has been released since.
+     */
+    private boolean isBlamed(Child child, List<Child> culprits) {
+        boolean mayHaveEarlierLosses = context.trust().getReleasedNs(child.number) > windowStartNs;
+        return isKnownFaulty(child)
+                || culprits.stream()
+                        .filter(this::isKnownFaulty)
+                        .allMatch(known -> !mayHaveEarlierLosses
+                                && known.getSession() != null
+                                && context.trust().hasCosuspect(known.number, child.number));
+    }
+
+    private boolean isKnownFaulty(Child child) {
+        return child.getSession() == null
+                || context.trust().isSuspect(child.number)
+                || context.trust().getExcludedDomains().get(child.number);
     }
 }

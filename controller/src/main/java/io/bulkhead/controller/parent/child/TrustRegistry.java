@@ -64,6 +64,9 @@ public final class TrustRegistry {
         long suspectUntilNs;
         int lapsedSuspicionCount;
 
+        /** The domains that were on all the lossy routes for which this one is suspect. */
+        List<Integer> cosuspects = List.of();
+
         /** No transit data was delivered when that was last seen. Suspicion does not lapse meanwhile. */
         boolean isSilent;
 
@@ -122,6 +125,7 @@ public final class TrustRegistry {
                     : environment.getTimeNs();
             state.suspectUntilNs = restoreEndNs(record.getSuspectUntilMs(), SUSPICION_NS);
             state.lapsedSuspicionCount = record.getLapsedSuspicionCount();
+            state.cosuspects = record.getCosuspectsList();
             record.getEvidenceList().forEach(evidence -> state.evidence.put(evidence.getKind(), evidence));
         }
         return state;
@@ -252,6 +256,19 @@ public final class TrustRegistry {
         }
     }
 
+    /** Records that the evidence against the suspect {@code domain} points equally at each of {@code cosuspects}. */
+    public void setCosuspects(int domain, List<Integer> cosuspects) {
+        DomainTrustState state = states[domain];
+        if (state.isSuspect && !state.cosuspects.equals(cosuspects)) {
+            state.cosuspects = cosuspects;
+            write(domain);
+        }
+    }
+
+    public boolean hasCosuspect(int domain, int cosuspect) {
+        return states[domain].cosuspects.contains(cosuspect);
+    }
+
     /** Shows the domain as suspect until {@link #clearSilence}. That alone changes no path. */
     public void markSilent(int domain) {
         if (!states[domain].isSilent) {
@@ -343,6 +360,7 @@ public final class TrustRegistry {
             }
             if (state.isSuspect && !state.isSilent && nowNs > state.suspectUntilNs) {
                 state.isSuspect = false;
+                state.cosuspects = List.of();
                 state.lapsedSuspicionCount++;
                 if (!state.isQuarantined) {
                     state.evidence.clear();
@@ -390,6 +408,7 @@ public final class TrustRegistry {
                 .setBlackhole(state.isBlackhole)
                 .setExclusionCount(state.exclusionCount)
                 .setLapsedSuspicionCount(state.lapsedSuspicionCount)
+                .addAllCosuspects(state.cosuspects)
                 .setExcludedUntilMs(state.isBlackhole ? toWallTimeMs(state.excludedUntilNs) : 0)
                 .setSuspectUntilMs(state.isSuspect ? toWallTimeMs(state.suspectUntilNs) : 0)
                 .addAllEvidence(state.evidence.values())
