@@ -17,7 +17,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lies that a release does not repair without harm. A failed set-up throws no AssertionError. */
 class LiarReleaseTest {
@@ -86,7 +85,6 @@ class LiarReleaseTest {
 
     /** The source has reported that the flow has no path. A second flow keeps the route. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void deniedPathForwardsUntilItsReplacement() {
         ChainFixture fixture = new ChainFixture("200 a b e");
         FlowSpec denied = fixture.putFlow(fixture.createFlow("a", "e"), 500);

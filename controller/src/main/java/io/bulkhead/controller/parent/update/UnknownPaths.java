@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
@@ -28,6 +30,9 @@ final class UnknownPaths {
     private final EngineContext context;
     private final Committer committer;
     private final DelayQueue<Flow> recentWithdrawals;
+
+    /** By source, the directions whose withdrawals wait for the end of {@link #isInGracePeriod}. */
+    private final SetMultimap<Integer, Flow> deferredDirections = LinkedHashMultimap.create();
 
     UnknownPaths(EngineContext context, Committer committer) {
         this.context = context;
@@ -73,6 +78,10 @@ final class UnknownPaths {
 
     private void withdrawDirection(Flow direction, long nowNs) {
         FlowTask task = FlowTask.of(direction);
+        if (task.unknownPathKind == Kind.ROUTED && isInGracePeriod(direction.source.getDomain(), nowNs)) {
+            deferredDirections.put(direction.source.getDomain(), direction);
+            return;
+        }
         boolean isDue = task.unknownPathKind == Kind.ROUTED
                 || (task.unknownPathKind == Kind.INTERIOR && !mayReplacePaths(direction.owner));
         if (isDue && task.recentWithdrawalCount < MAX_WITHDRAWALS_PER_DEADLINE && !direction.isAwaitingIngress()) {
@@ -81,6 +90,14 @@ final class UnknownPaths {
             recentWithdrawals.add(direction, nowNs);
             committer.keepPaths(direction, direction.getPaths());
         }
+    }
+
+    /**
+     * The paths that a released source admits have taken their routes' rate since it denied them. Half a deadline more lets
+     * an update replace them make-before-break.
+     */
+    private boolean isInGracePeriod(int source, long nowNs) {
+        return context.parent.trust().getReleasedNs(source) > nowNs - context.settings.deadlineNs() / 2;
     }
 
     /** A region does not hear that its parent has refused a flow. */
@@ -95,5 +112,12 @@ final class UnknownPaths {
             FlowTask.of(direction).recentWithdrawalCount--;
             context.schedule.scheduleFlow(direction.owner);
         });
+        for (int source : List.copyOf(deferredDirections.keySet())) {
+            if (!isInGracePeriod(source, nowNs)) {
+                deferredDirections.removeAll(source).stream()
+                        .filter(UnknownPaths::isWithdrawalUrgent)
+                        .forEach(direction -> context.schedule.invalidateFlow(direction.owner));
+            }
+        }
     }
 }
