@@ -104,14 +104,19 @@ class BystanderTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void inventedHopInterruptsNoRouteThatTheRegionHasLost() {
-        checkState(measureOutageMsAfterLossOfDisks(false) == 0);
+        checkState(measureOutageMsAfterLossOfDisks(false, false) == 0);
 
-        assertThat(measureOutageMsAfterLossOfDisks(true)).isZero();
+        assertThat(measureOutageMsAfterLossOfDisks(true, false)).isZero();
     }
 
-    private static long measureOutageMsAfterLossOfDisks(boolean inventsHop) {
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void failureOfInventedHopInterruptsNoRouteThatTheRegionHasLost() {
+        assertThat(measureOutageMsAfterLossOfDisks(true, true)).isZero();
+    }
+
+    private static long measureOutageMsAfterLossOfDisks(boolean inventsHop, boolean reportsFailure) {
         ChainFixture fixture = createFixture(REGION);
         fixture.putFlow(fixture.createFlow("b", "f"), 0);
         FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
@@ -122,6 +127,9 @@ class BystanderTest {
                 SurveyedHop.Builder invented = message.getHello().getSurvey().getHops(0).toBuilder();
                 forged.getHelloBuilder().addHops(invented.getHopBuilder().setRouteLabel(label));
                 forged.getHelloBuilder().getSurveyBuilder().addHops(invented);
+                if (reportsFailure) {
+                    forged.getHelloBuilder().getReportBuilder().addFailedRoutes(label);
+                }
             }
             return forged.build();
         };

@@ -146,10 +146,7 @@ final class InheritedRoutes implements RouteTable.Listener {
         if (route.isInUse()
                 && !entry.legs().containsAll(tracedLegs)
                 && (mayBeReissued || tracedLegs.containsAll(entry.legs()))) {
-            route = context.engine().requests.extendInheritedRoute(route, record, nowNs);
-            entries.put(route.label, new Entry(route, tracedLegs, true));
-            legs.acquireLegs(tracedLegs);
-            legs.releaseLegs(entry.legs());
+            route = replaceRoute(new Entry(route, entry.legs(), true), record, tracedLegs, nowNs);
         }
         if (!currentLabels.contains(route.label)) {
             context.engine().requests.setInheritedRate(route, traced.getRateKbps(), false);
@@ -188,7 +185,7 @@ final class InheritedRoutes implements RouteTable.Listener {
             return first.getRateKbps() == 0 ? null : createRoute(hops, nowNs);
         }
         if (first.getRateKbps() == 0) {
-            removeRoute(entry, nowNs);
+            removeVisits(entry, hops, nowNs);
         } else if (hops.stream().anyMatch(hop -> unreadPorts.contains(hop.getEntryPort()) && !entry.hasLeg(hop))) {
             report.addUnconfirmedRoute(first.getRouteLabel());
         } else if (!entry.hasLeg(first)) {
@@ -257,6 +254,37 @@ final class InheritedRoutes implements RouteTable.Listener {
         Route route = context.engine().requests.addInheritedRoute(record, rateKbps, isOverbooked, nowNs);
         entries.put(route.label, new Entry(route, routeLegs, false));
         legs.acquireLegs(routeLegs);
+        return route;
+    }
+
+    /** The parent removes only some visits if a child has invented them, and the others then stay. */
+    private void removeVisits(Entry entry, List<Hop> hops, long nowNs) {
+        List<RegionLeg> keptLegs = entry.legs().stream()
+                .filter(leg -> hops.stream().noneMatch(hop -> hop.getEntryPort() == getEntryPort(leg)))
+                .toList();
+        if (keptLegs.size() == entry.legs().size()) {
+            return;
+        }
+        Route route = entry.route();
+        if (keptLegs.isEmpty()
+                || (!route.paths.isEmpty() && !keptLegs.contains(entry.legs().get(0)))) {
+            removeRoute(entry, nowNs);
+            return;
+        }
+        RouteRecord.Builder record =
+                RouteRecord.newBuilder().setLabel(route.label).setQueueClass(route.record.getQueueClass());
+        keptLegs.forEach(leg -> record.mergeFrom(leg.route()));
+        if (keptLegs.stream().anyMatch(this::endsAtEndpoint)) {
+            record.setEndpoint(route.record.getEndpoint());
+        }
+        logRoute(replaceRoute(entry, record.build(), keptLegs, nowNs));
+    }
+
+    private Route replaceRoute(Entry entry, RouteRecord record, List<RegionLeg> routeLegs, long nowNs) {
+        Route route = context.engine().requests.replaceInheritedRoute(entry.route(), record, nowNs);
+        entries.put(route.label, new Entry(route, routeLegs, entry.isAdopted()));
+        legs.acquireLegs(routeLegs);
+        legs.releaseLegs(entry.legs());
         return route;
     }
 

@@ -272,8 +272,8 @@ public final class PathEditor {
         reservations.setInheritedLoad(route, route.rateKbps, flowLimits);
     }
 
-    /** Replaces an inherited route by one that has all its hops and further ones. Its paths keep their versions and states. */
-    public Route extendInheritedRoute(Route route, RouteRecord record, long nowNs) {
+    /** Replaces an inherited route by one with other visits, and sends no removal of its hops. Its paths keep their versions and states. */
+    public Route replaceInheritedRoute(Route route, RouteRecord record, long nowNs) {
         List<Runnable> restorers = new ArrayList<>();
         for (Path path : List.copyOf(route.paths)) {
             PathState state = path.getState();
@@ -291,10 +291,11 @@ public final class PathEditor {
             });
         }
         long rateKbps = route.rateKbps;
+        boolean isOverbooked = route.isOverbooked();
         setInheritedRate(route, 0, false);
         routes.markClean(route);
         Route extended = addInheritedRoute(record, nowNs);
-        setInheritedRate(extended, rateKbps, false);
+        setInheritedRate(extended, rateKbps, isOverbooked);
         setInheritedFlowLimits(extended, route.flowLimits);
         restorers.forEach(Runnable::run);
         return extended;

@@ -84,6 +84,18 @@ final class HopSender {
         }
     }
 
+    /** Removes the hops of {@code removed} at whose entry ports {@code successor} has none. */
+    void removeOmittedHops(Route removed, Route successor) {
+        for (int index = removed.getFirstHopIndex(); index < removed.links.length; index++) {
+            Session session = children.findSession(removed.domains[index + 1]);
+            boolean isKept =
+                    index == Route.PREFIX_INDEX ? successor.hasPrefix() : successor.usesLink(removed.links[index]);
+            if (session != null && !isKept) {
+                session.getOutbox().addHops(removed.buildHop(index));
+            }
+        }
+    }
+
     private boolean isAdoptedAgain(Route removed) {
         Route successor = routes.findRoute(removed.label);
         return successor != null && !removed.isInherited && successor.hasSameLegs(removed.record);

@@ -121,9 +121,11 @@ public final class Requests {
         return route;
     }
 
-    /** Adds the visits of {@code record} that a region had lost to one of its parent's routes. */
-    public Route extendInheritedRoute(Route route, RouteRecord record, long nowNs) {
-        return context.paths.extendInheritedRoute(route, record, nowNs);
+    /** Gives a route of a region's parent the visits of {@code record}, and leaves the hops that both have in place. */
+    public Route replaceInheritedRoute(Route route, RouteRecord record, long nowNs) {
+        Route successor = context.paths.replaceInheritedRoute(route, record, nowNs);
+        context.hops.removeOmittedHops(route, successor);
+        return successor;
     }
 
     /** A rate of 0 removes the route, which must have no paths. */
