@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.Commands;
@@ -74,33 +75,59 @@ class BystanderTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void hiddenLatencyOfOneDomainDivertsNoFlowFromItsRegion() {
         checkState(routesThroughRegion(0));
 
         assertThat(routesThroughRegion(100)).isTrue();
     }
 
+    @Test
+    void newLeaderAvoidsOnlyTheSlowPortsOfASuspectRegion() {
+        ChainFixture fixture = createSlowRoutes(100, "2000 b d f");
+        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 500 * MS, true);
+        fixture.runForMs(3_000);
+
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 500);
+        FlowSpec diverted = fixture.putFlow(fixture.createFlow("b", "f"), 500);
+        FlowSpec dependent = fixture.putFlow(fixture.createFlow("p", "q"), 500);
+
+        assertThat(fixture.getParentMetric("bulkhead_domains_suspect")).isOne();
+        assertThat(fixture.isRoutedThrough(bystander, "h")).isTrue();
+        assertThat(fixture.isRoutedThrough(diverted, "d")).isTrue();
+        assertThat(fixture.isRoutedThrough(dependent, "x")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void hiddenLatencyOfOneDomainDivertsNoFlowThatSharesAPortWithASlowRoute() {
+        ChainFixture fixture = createSlowRoutes(100);
+        fixture.startFlow("a", "b");
+        fixture.runForMs(20_000);
+
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+
+        checkState(fixture.isForwarding(bystander));
+        assertThat(fixture.isRoutedThrough(bystander, "h")).isTrue();
+    }
+
     private static boolean routesThroughRegion(long hiddenLatencyMs) {
-        ChainFixture fixture = new ChainFixture(
-                Conditions.FAST,
-                REGION,
-                "200 a h e",
-                "2000 a c e",
-                "200 x h",
-                "200 b x f",
-                "200 p x q",
-                "200 r x s",
-                "200 t x u");
+        ChainFixture fixture = createSlowRoutes(hiddenLatencyMs);
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+        checkState(fixture.isForwarding(bystander));
+        return fixture.isRoutedThrough(bystander, "h");
+    }
+
+    private static ChainFixture createSlowRoutes(long hiddenLatencyMs, String... otherChains) {
+        String[] chains = {"200 a h e", "2000 a c e", "200 x h", "200 b x f", "200 p x q", "200 r x s", "200 t x u"};
+        ChainFixture fixture =
+                new ChainFixture(Conditions.FAST, REGION, ObjectArrays.concat(chains, otherChains, String.class));
         fixture.startFlow("b", "f");
         fixture.startFlow("p", "q");
         fixture.startFlow("r", "s");
         fixture.startFlow("t", "u");
         fixture.fabric.setExtraLatency(fixture.getWire("x"), hiddenLatencyMs * MS);
         fixture.runForMs(20_000);
-        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
-        checkState(fixture.isForwarding(bystander));
-        return fixture.isRoutedThrough(bystander, "h");
+        return fixture;
     }
 
     @Test

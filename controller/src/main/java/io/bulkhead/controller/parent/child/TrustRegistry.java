@@ -67,6 +67,9 @@ public final class TrustRegistry {
         /** The domains that were on all the lossy routes for which this one is suspect. */
         List<Integer> cosuspects = List.of();
 
+        /** For a suspect region: the boundary links by which slow routes entered or left it. */
+        final BitSet slowPorts = new BitSet();
+
         /** No transit data was delivered when that was last seen. Suspicion does not lapse meanwhile. */
         boolean isSilent;
 
@@ -126,6 +129,7 @@ public final class TrustRegistry {
             state.suspectUntilNs = restoreEndNs(record.getSuspectUntilMs(), SUSPICION_NS);
             state.lapsedSuspicionCount = record.getLapsedSuspicionCount();
             state.cosuspects = record.getCosuspectsList();
+            record.getSlowPortsList().forEach(state.slowPorts::set);
             record.getEvidenceList().forEach(evidence -> state.evidence.put(evidence.getKind(), evidence));
         }
         return state;
@@ -269,6 +273,25 @@ public final class TrustRegistry {
         return states[domain].cosuspects.contains(cosuspect);
     }
 
+    /** Does nothing unless {@code region} is suspect. */
+    public void addSlowPort(int region, int port) {
+        DomainTrustState state = states[region];
+        if (state.isSuspect && !state.slowPorts.get(port)) {
+            state.slowPorts.set(port);
+            write(region);
+        }
+    }
+
+    /**
+     * Returns the ports that a flow may avoid in place of {@code domain}, or none if it must avoid all. One domain of a region can
+     * cause all its slow routes, so those say nothing about its other ports. The caller must not change the result.
+     */
+    public BitSet getSuspectPorts(int domain, long nowNs) {
+        DomainTrustState state = states[domain];
+        boolean hasOnlySlowRoutes = state.evidence.size() == 1 && hasEvidence(domain, EXCESS_LATENCY_EVIDENCE);
+        return hasOnlySlowRoutes && !isSlow(domain, nowNs) ? state.slowPorts : new BitSet(0);
+    }
+
     /** Shows the domain as suspect until {@link #clearSilence}. That alone changes no path. */
     public void markSilent(int domain) {
         if (!states[domain].isSilent) {
@@ -361,6 +384,7 @@ public final class TrustRegistry {
             if (state.isSuspect && !state.isSilent && nowNs > state.suspectUntilNs) {
                 state.isSuspect = false;
                 state.cosuspects = List.of();
+                state.slowPorts.clear();
                 state.lapsedSuspicionCount++;
                 if (!state.isQuarantined) {
                     state.evidence.clear();
@@ -409,6 +433,7 @@ public final class TrustRegistry {
                 .setExclusionCount(state.exclusionCount)
                 .setLapsedSuspicionCount(state.lapsedSuspicionCount)
                 .addAllCosuspects(state.cosuspects)
+                .addAllSlowPorts(state.slowPorts.stream().boxed().toList())
                 .setExcludedUntilMs(state.isBlackhole ? toWallTimeMs(state.excludedUntilNs) : 0)
                 .setSuspectUntilMs(state.isSuspect ? toWallTimeMs(state.suspectUntilNs) : 0)
                 .addAllEvidence(state.evidence.values())

@@ -168,7 +168,7 @@ public final class LatencyAuditor {
         this.children = children;
         this.failures = failures;
         this.trust = trust;
-        attribution = new DelayAttribution(trust);
+        attribution = new DelayAttribution(trust, children);
         probedNs = environment.getTimeNs();
         passStartNs = probedNs;
         pass = new AuditPass(List.of(), environment.getRandom());

@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /**
@@ -24,6 +26,9 @@ final class Avoidance {
     private final BitSet excludedLinks = new BitSet(0);
     private final BitSet lastResorts;
     private final int[] singles;
+
+    /** The last resorts that a search avoids only at some of their ports, and those ports. */
+    private final Map<Integer, BitSet> suspectPortsByRegion = new TreeMap<>();
 
     /** The first of {@link #singles} with about the highest penalty and implication score. A domain that caused every failure is one of them. */
     private final int culpritCount;
@@ -65,6 +70,11 @@ final class Avoidance {
                         excludedLinks);
         suspectLinkSets = SuspectLinks.listAvoidedSets(flow, nowNs);
         suspectCrossings = SuspectLinks.listAvoidedCrossings(flow, nowNs);
+        lastResorts.stream()
+                .filter(domain -> FailureHistory.getPenalty(flow, domain) < FailureHistory.LAST_RESORT_PENALTY)
+                .forEach(domain ->
+                        suspectPortsByRegion.put(domain, parent.trust().getSuspectPorts(domain, nowNs)));
+        suspectPortsByRegion.values().removeIf(BitSet::isEmpty);
         for (Flow direction : flow.getDirections()) {
             direction.getPaths().forEach(this::avoidImpairment);
         }
@@ -120,6 +130,7 @@ final class Avoidance {
         }
         for (int index = impairment.fromIndex(); index <= impairment.toIndex(); index++) {
             lastResorts.set(path.route.domains[index]);
+            suspectPortsByRegion.remove(path.route.domains[index]);
         }
         // Only a flow that has compliant paths can afford to exclude it.
         if (path.flow.isCompliant() && path.route.links.length > 0) {
@@ -143,11 +154,18 @@ final class Avoidance {
     }
 
     BitSet getAvoidedLinks() {
-        if (linkLevel >= suspectLinkSets.size()) {
+        if (linkLevel >= suspectLinkSets.size() && suspectPortsByRegion.isEmpty()) {
             return excludedLinks;
         }
         BitSet avoided = (BitSet) excludedLinks.clone();
-        avoided.or(suspectLinkSets.get(linkLevel));
+        if (linkLevel < suspectLinkSets.size()) {
+            avoided.or(suspectLinkSets.get(linkLevel));
+        }
+        suspectPortsByRegion.forEach((region, ports) -> {
+            if (avoidsLastResort(region)) {
+                avoided.or(ports);
+            }
+        });
         return avoided;
     }
 
@@ -162,12 +180,14 @@ final class Avoidance {
             return excludedDomains;
         }
         BitSet avoided = (BitSet) excludedDomains.clone();
-        if (level == 0) {
-            avoided.or(lastResorts);
-        } else {
-            avoided.set(singles[level - 1]);
-        }
+        lastResorts.stream()
+                .filter(domain -> avoidsLastResort(domain) && !suspectPortsByRegion.containsKey(domain))
+                .forEach(avoided::set);
         return avoided;
+    }
+
+    private boolean avoidsLastResort(int domain) {
+        return !admitsAllDomains() && (level == 0 ? lastResorts.get(domain) : singles[level - 1] == domain);
     }
 
     /** Returns the domain with the highest penalty if the flow needs each of the possible culprits, or -1. */
