@@ -83,7 +83,8 @@ class BystanderTest {
 
     @Test
     void newLeaderAvoidsOnlyTheSlowPortsOfASuspectRegion() {
-        ChainFixture fixture = createSlowRoutes(100, "2000 b d f");
+        ChainFixture fixture = createFixtureWithTransitFlows("20000 b d f");
+        hideLatency(fixture, 20);
         fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 500 * MS, true);
         fixture.runForMs(3_000);
 
@@ -100,9 +101,9 @@ class BystanderTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void hiddenLatencyOfOneDomainDivertsNoFlowThatSharesAPortWithASlowRoute() {
-        ChainFixture fixture = createSlowRoutes(100);
-        fixture.startFlow("a", "b");
-        fixture.runForMs(20_000);
+        ChainFixture fixture = createFixtureWithTransitFlows();
+        fixture.startFlow("b", "e");
+        hideLatency(fixture, 100);
 
         FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
 
@@ -111,13 +112,14 @@ class BystanderTest {
     }
 
     private static boolean routesThroughRegion(long hiddenLatencyMs) {
-        ChainFixture fixture = createSlowRoutes(hiddenLatencyMs);
+        ChainFixture fixture = createFixtureWithTransitFlows();
+        hideLatency(fixture, hiddenLatencyMs);
         FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
         checkState(fixture.isForwarding(bystander));
         return fixture.isRoutedThrough(bystander, "h");
     }
 
-    private static ChainFixture createSlowRoutes(long hiddenLatencyMs, String... otherChains) {
+    private static ChainFixture createFixtureWithTransitFlows(String... otherChains) {
         String[] chains = {"200 a h e", "2000 a c e", "200 x h", "200 b x f", "200 p x q", "200 r x s", "200 t x u"};
         ChainFixture fixture =
                 new ChainFixture(Conditions.FAST, REGION, ObjectArrays.concat(chains, otherChains, String.class));
@@ -125,9 +127,12 @@ class BystanderTest {
         fixture.startFlow("p", "q");
         fixture.startFlow("r", "s");
         fixture.startFlow("t", "u");
+        return fixture;
+    }
+
+    private static void hideLatency(ChainFixture fixture, long hiddenLatencyMs) {
         fixture.fabric.setExtraLatency(fixture.getWire("x"), hiddenLatencyMs * MS);
         fixture.runForMs(20_000);
-        return fixture;
     }
 
     @Test
