@@ -30,3 +30,7 @@ So does a later delete of the same ID. Three new fields in the children's messag
 **Tests.** `EarlyDeleteTest.fencedSwitchDeliversNoDeletedFlowThroughItsOwnBoundaryPort`, `fenceFreesTheCapacityOfAPendingDelete` and
 `failureOfTheRouteFreesAPendingDeleteThatLeavesByItsOwnBoundaryPort`;
 `NetworkChangeTest.removalOfADeadSwitchCompletesTheDeletesOfItsFlows`.
+
+**Why a lying region stays open** (an argument; no code was run). If the flow ends in the region, every message that the top group gets about it is the region's, and the region can send exactly what an
+honest one would. A receipt signed by the ingress domain would pass the test, but not keep the promise: the region commands that domain, so it can collect the receipt and
+install the same match again. Domains would have to refuse every ingress that the top group has not signed, and a region could then route no flow by itself.

@@ -35,3 +35,12 @@ With all of them, 10 of 11 lab runs passed. The other machine had over ten times
 | Ignore a status with an epoch that was never issued | It stops only this forger. A liar can use the right epoch. |
 | Withdraw only after a failed update | The path takes other flows' rate meanwhile, and still loses its hops with the route's last known path. |
 | Reserve the path again, and keep it | It would end the dependence on time, but needs a round with every domain on the route. It is not built. |
+
+## The removal before the replacement
+
+- **Found by** a model-made review.
+- **Symptom:** after its source's release, a denied path that still worked was withdrawn first, so its flow lost packets for one update.
+- **Cause:** `UnknownPaths` withdrew every unknown path on a live route at once.
+- **Fix:** for half a deadline after the source's release, the withdrawal waits, and the update's commit replaces the path make-before-break.
+- **Cost:** the path takes the rate of its route's other flows, which have the same source, for up to 500 ms more. A flow whose update takes longer is still interrupted.
+- **Test:** `LiarReleaseTest.deniedPathForwardsUntilItsReplacement`.
