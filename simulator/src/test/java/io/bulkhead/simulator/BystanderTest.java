@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Report;
@@ -32,8 +33,8 @@ class BystanderTest {
         return new ChainFixture(Conditions.FAST, regionIds, "200 a h e", "200 b x f", "200 x h", "2000 a c e");
     }
 
-    private static long measureInstallationMs(ChainFixture fixture) {
-        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 0);
+    private static long measureInstallationMs(ChainFixture fixture, String destinationId) {
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", destinationId), 0);
         long elapsedMs = fixture.measureMsUntil(() -> fixture.isForwarding(flow));
         checkState(fixture.isForwarding(flow));
         return elapsedMs;
@@ -55,23 +56,48 @@ class BystanderTest {
         };
         fixture.repeatTask(100, () -> fixture.putFlow(fixture.createFlow("b", "f"), 0));
         fixture.runForMs(2_000);
-        return measureInstallationMs(fixture);
+        return measureInstallationMs(fixture, "e");
+    }
+
+    @Test
+    void absentDomainDelaysNoUpdateOfANewLeader() {
+        assertThat(measureMsAfterFailover(Map.of(), true))
+                .isLessThan(measureMsAfterFailover(Map.of(), false) + TOLERANCE_MS);
     }
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void absentDomainDelaysNoUpdateOfANewLeader() {
-        assertThat(measureMsAfterFailover(true)).isLessThan(measureMsAfterFailover(false) + TOLERANCE_MS);
+    void absentDomainDelaysNoUpdateThroughANewLeaderOfItsRegion() {
+        assertThat(measureMsAfterFailover(REGION, true))
+                .isLessThan(measureMsAfterFailover(REGION, false) + TOLERANCE_MS);
     }
 
-    private static long measureMsAfterFailover(boolean isDomainAbsent) {
+    @Test
+    void newLeaderRefusesNoFlowThatNeedsALateDomain() {
         ChainFixture fixture = createFixture(Map.of());
+        fixture.cluster.getGroup("x").injectFault(Group.Fault.PAUSE, 1_500 * MS, true);
+        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 500 * MS, true);
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 0);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("b", "f"), 0);
+        fixture.measureMsUntil(() -> fixture.isForwarding(bystander));
+        checkState(fixture.isForwarding(bystander) && !fixture.isForwarding(flow));
+
+        fixture.measureMsUntil(
+                () -> fixture.isForwarding(flow) || fixture.getRecord(flow).getState() == FlowState.REFUSED);
+
+        assertThat(fixture.isForwarding(flow)).isTrue();
+    }
+
+    private static long measureMsAfterFailover(Map<String, String> regionIds, boolean isDomainAbsent) {
+        ChainFixture fixture = createFixture(regionIds);
         fixture.putFlow(fixture.createFlow("b", "f"), 1_000);
         if (isDomainAbsent) {
             fixture.cluster.getGroup("x").injectFault(Group.Fault.KILL, 60_000 * MS, true);
         }
-        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 500 * MS, true);
-        return measureInstallationMs(fixture);
+        fixture.cluster
+                .getGroup(regionIds.getOrDefault("x", Network.PARENT_GROUP))
+                .injectFault(Group.Fault.KILL, 500 * MS, true);
+        return measureInstallationMs(fixture, regionIds.isEmpty() ? "e" : "h");
     }
 
     @Test

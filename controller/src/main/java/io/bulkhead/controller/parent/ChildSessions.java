@@ -95,6 +95,10 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private final BitSet answeredChildren = new BitSet();
     private BiConsumer<Child, Hello> helloListener = (child, hello) -> {};
     private long warmUpEndNs;
+
+    /** When a child last opened its first session with this leader. */
+    private long firstSessionNs;
+
     private boolean hasUnwelcomedPeers;
     private boolean hasWaitingPeers;
 
@@ -396,6 +400,9 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         Child child = peer.child;
         records.onSessionOpened(child, hello.getMaxHeapBytes());
         Session session = new Session(connection, hello.getChildTerm(), peer.welcomedNs, nowNs);
+        if (!child.hasHadSession()) {
+            firstSessionNs = nowNs;
+        }
         child.setSession(session);
         shortenWarmUp(
                 children.getAll().stream()
@@ -435,6 +442,22 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     boolean isWarmingUp(long nowNs) {
         return surveyedChildren != null
                 || (nowNs < warmUpEndNs && children.getAll().stream().anyMatch(child -> child.getSession() == null));
+    }
+
+    /**
+     * Returns whether updates may start. The warm-up stops them only while children are arriving, so that the few that stay
+     * away delay no flow that has a path without them.
+     */
+    boolean mayStartUpdates(long nowNs) {
+        if (!isWarmingUp(nowNs)) {
+            return true;
+        }
+        long absentCount = children.getAll().stream()
+                .filter(child -> !child.hasHadSession())
+                .count();
+        return !engine.recovery.isActive()
+                && absentCount <= Math.max(1, children.getAll().size() / 4)
+                && nowNs - firstSessionNs >= environment.getSettings().deadlineNs() / 20;
     }
 
     void checkLags(Deadlines deadlines, long nowNs) {

@@ -241,7 +241,8 @@ public final class ParentController implements Controller {
         monitor.advanceRound(nowNs);
         auditor.advanceAudits(nowNs);
         boolean isStepUrgent = monitor.hasUrgentCommands(nowNs);
-        boolean hasMore = engine.advanceFlows(!isStepUrgent && !childSessions.isWarmingUp(nowNs), nowNs);
+        boolean hasMore = engine.advanceFlows(
+                !isStepUrgent && childSessions.mayStartUpdates(nowNs), childSessions.isWarmingUp(nowNs), nowNs);
         if (region != null) {
             region.serveParent(childSessions.isWarmingUp(nowNs), nowNs);
         }

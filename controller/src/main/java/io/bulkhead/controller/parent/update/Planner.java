@@ -18,8 +18,10 @@ import io.bulkhead.routing.TopologyView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Step 1 of an update: decides what to negotiate for a flow, and what follows from the result. */
@@ -35,6 +37,9 @@ final class Planner implements Negotiator.Listener<Update> {
     private final Negotiator<Update> negotiator;
     private final RegionRouteLimits routeLimits;
 
+    /** The flows that have found no path during the warm-up, and may need a child that is late. Null after the warm-up. */
+    private @Nullable Set<Flow> deferredFlows = new LinkedHashSet<>();
+
     Planner(EngineContext context, ActiveUpdates updates, Installer installer, Refusals refusals) {
         this.context = context;
         this.updates = updates;
@@ -46,6 +51,13 @@ final class Planner implements Negotiator.Listener<Update> {
         if (context.parent.topology().hasRegions()) {
             context.parent.routes().addListener(routeLimits);
             context.parent.flows().addChangeListener(routeLimits::onFlowChanged);
+        }
+    }
+
+    void endWarmUp() {
+        if (deferredFlows != null) {
+            deferredFlows.forEach(context.schedule::scheduleFlow);
+            deferredFlows = null;
         }
     }
 
@@ -188,6 +200,9 @@ final class Planner implements Negotiator.Listener<Update> {
         } else if (update.revision != update.flow.getRevision()) {
             updates.cancelUpdate(update);
             context.schedule.scheduleFlow(update.flow);
+        } else if (deferredFlows != null) {
+            updates.cancelUpdate(update);
+            deferredFlows.add(update.flow);
         } else if (step instanceof Step.Escalated) {
             refusals.escalateUpdate(update, nowNs);
         } else if (step instanceof Step.Refused refused) {

@@ -193,9 +193,10 @@ public final class UpdateEngine {
     }
 
     /** Takes every flow as far as it can go, and returns whether the next step has more to do. */
-    public boolean advanceFlows(boolean mayStartUpdates, long nowNs) {
-        if (mayStartUpdates) {
+    public boolean advanceFlows(boolean mayStartUpdates, boolean isWarmingUp, long nowNs) {
+        if (mayStartUpdates && !isWarmingUp) {
             synchronizer.endWarmUp();
+            planner.endWarmUp();
         }
         context.paths.releaseDuePaths(nowNs);
         installer.commitVerifiedUpdates();
