@@ -106,6 +106,10 @@ final class FailureHistory {
         return penalty == null ? 0 : penalty.value();
     }
 
+    int getMaxPenalty() {
+        return penalties.values().stream().mapToInt(Penalty::value).max().orElse(0);
+    }
+
     void removeExpired(long nowNs) {
         linkFailureTimesNs.values().removeIf((long atNs) -> nowNs - atNs > LINK_LIFETIME_NS);
         penalties.values().removeIf(penalty -> nowNs - penalty.atNs() > DOMAIN_LIFETIME_NS);

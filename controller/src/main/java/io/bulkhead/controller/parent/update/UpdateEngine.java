@@ -182,6 +182,7 @@ public final class UpdateEngine {
     public void checkTimeouts(long nowNs) {
         refusals.expireUpdates(nowNs);
         installer.verifier.repeatProbes(nowNs);
+        installer.interruptLateVerifications(nowNs);
         plannedCommits.activatedRoutes.verifier.repeatProbes(nowNs);
         failures.publishSlowRepairs(nowNs);
         failureReports.scanDeferredLinks(nowNs);
