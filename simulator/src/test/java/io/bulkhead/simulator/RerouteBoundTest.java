@@ -41,16 +41,25 @@ class RerouteBoundTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowIsReroutedBesideSeveralFlappingDomains() {
-        ChainFixture fixture = new ChainFixture("100 a b e", "200 a x e", "300 a y e", "900 a c e");
+        assertRerouted(measureMsBesideFlappingDomains(
+                List.of("x", "y"), new ChainFixture("100 a b e", "200 a x e", "300 a y e", "900 a c e")));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowIsReroutedBesideFourFlappingDomains() {
+        assertRerouted(measureMsBesideFlappingDomains(
+                List.of("w", "x", "y", "z"),
+                new ChainFixture("100 a b e", "200 a w e", "300 a x e", "400 a y e", "500 a z e", "900 a c e")));
+    }
+
+    private static long measureMsBesideFlappingDomains(List<String> liarIds, ChainFixture fixture) {
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
         checkState(fixture.isRoutedThrough(flow, "b"));
-        List.of("x", "y").forEach(id -> fixture.cluster.setLie(id, Optional.of(Lie.of(Behavior.PORT_FLAP))));
-
+        liarIds.forEach(id -> fixture.cluster.setLie(id, Optional.of(Lie.of(Behavior.PORT_FLAP))));
         fixture.cutLink("a-b");
-
-        assertRerouted(fixture.measureMsUntil(() -> fixture.isForwarding(flow)));
+        return fixture.measureMsUntil(() -> fixture.isForwarding(flow));
     }
 
     private static void assertRerouted(long rerouteMs) {
