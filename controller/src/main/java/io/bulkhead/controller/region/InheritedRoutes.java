@@ -288,6 +288,13 @@ final class InheritedRoutes implements RouteTable.Listener {
         return route;
     }
 
+    void removeRoute(int label, long nowNs) {
+        Entry entry = entries.get(label);
+        if (entry != null) {
+            removeRoute(entry, nowNs);
+        }
+    }
+
     private void removeRoute(Entry entry, long nowNs) {
         Route route = entry.route();
         if (!route.paths.isEmpty()) {

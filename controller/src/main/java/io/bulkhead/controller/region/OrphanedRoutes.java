@@ -2,7 +2,6 @@ package io.bulkhead.controller.region;
 
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
-import io.bulkhead.protocol.Hop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,8 +37,7 @@ final class OrphanedRoutes implements RouteTable.Listener {
     void removeFailedRoutes(long nowNs) {
         if (!context.counters().isRecovering()) {
             for (Route route : List.copyOf(failedRoutes)) {
-                routes.applyHops(
-                        List.of(Hop.newBuilder().setRouteLabel(route.label).build()), nowNs);
+                routes.removeRoute(route.label, nowNs);
             }
         }
     }
