@@ -59,13 +59,13 @@ Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 
 - A contract's bandwidth ceiling applies to each leg, not to their sum. See [Known weaknesses](known-weaknesses.md).
 - The relay of a region's child is tested with real replicas and a scripted child, but not under load. The simulator only models it.
-- A liar can interrupt another domain's route that its region has really lost. This and smaller ones are under "Known weaknesses" in `docs/security.md`.
-- A working path that its lying source has [denied](denied-paths.md) is removed before its replacement. On a slow machine that can be over 2 s after the
+- A liar can [interrupt another domain's route](bug-invented-hop-removes-route.md) that its region has really lost. This and smaller ones are under "Known weaknesses" in `docs/security.md`.
+- A working path that its lying source has [denied](denied-paths.md) is removed before its replacement if that takes over 500 ms. On a slow machine that can be over 2 s after the
   release, which is a violation. One of 11 runs of `region-forge`, on a much slower machine, removed 41 paths late and ended with 633 false refusals. It is untraced.
 - A liar's interior risks [take the budget of other plans](bug-false-risks-take-budget.md).
 - A flow may not [get around a liar](bug-region-keeps-liar.md) that has several ports of a region which the flow needs. In a sweep of small three-tier networks, 5 of 4,433 flows were still down after 15 s.
-- One domain's hidden latency [makes its whole region suspect](bug-hidden-latency-blames-region.md).
-- A released liar can [hide behind a suspect neighbour](bug-released-liar-stays-healthy.md).
+- One domain's hidden latency [makes its whole region suspect](bug-hidden-latency-blames-region.md), which diverts plans, and flows that share a port with a slow route.
+- An absent domain [delays the Hello of its region's new leader](bug-absent-domain-delays-new-leader.md). [Four flapping domains](bug-several-flapping-domains.md) delay a reroute beyond 2 s.
 - After a release, a region that has ignored `domain` diversity is [not found](bug-wrong-legs-after-release.md).
 - `bulkhead upgrade` is untested in an external carrier's directory. The cost of a tip's third signature, of secret probes and of the faster latency audit is not measured at full size.
 
