@@ -18,3 +18,5 @@ counts the legs that avoid any one of them (`RegionNegotiation.dropOneDomain`). 
 **Cost.** A new field in corrections. A request that crosses a whole set takes up to one search, and one set of rows, for each member.
 
 **Test.** `CulpritSetTest`. Both of the tester's cases passed in one rerun each.
+After the second fix, the middle member's case passed in one run. In two runs of the diverse case every flow ended installed, but `lab run` reported 9 false refusals in the initial load,
+before the lie began. The examined one was `domain_unavailable` for 2.8 s. The machine's load average was about 200, and a control run passed. That is not traced further.
