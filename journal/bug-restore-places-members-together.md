@@ -10,6 +10,6 @@
 
 **Cost.** While another member's child is absent, it is refused as `domain_unavailable`, but [still repaired](bug-restored-member-not-repaired.md).
 
-**Limits.** The wait for an inspection is not logged, and a drain or a reoptimization does not observe it.
+**Limits.** The wait for an inspection is not logged. [Moves](bug-restored-member-moves-onto-other.md) did not observe it at first.
 
 **Test.** `UntracedPathTest.restoredMemberAvoidsTheLaterPathOfAnother`.

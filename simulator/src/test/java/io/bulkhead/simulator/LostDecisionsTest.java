@@ -143,6 +143,24 @@ class LostDecisionsTest {
         assertThat(listQuarantineAlarms(simulation)).hasSize(1).isEqualTo(expectedAlarms);
     }
 
+    @Test
+    void alarmFollowsTheDecisionsWhileTheRegionIsDown() {
+        Simulation simulation = startSimulation(REGION);
+        setBarred(simulation, "quarantine", true);
+        List<Alarm> firstAlarms = listQuarantineAlarms(simulation);
+        simulation.cluster().getGroup("middle").injectFault(Group.Fault.KILL, 60 * SECOND_NS, true);
+        simulation.scheduler().runFor(5 * SECOND_NS);
+        assertThat(listQuarantineAlarms(simulation)).isEqualTo(firstAlarms);
+
+        setBarred(simulation, "quarantine", false);
+        assertThat(listQuarantineAlarms(simulation)).isEmpty();
+
+        setBarred(simulation, "quarantine", true);
+        assertThat(listQuarantineAlarms(simulation))
+                .map(Alarm::getSubject)
+                .containsExactly(firstAlarms.get(0).getSubject());
+    }
+
     /** The element key contains the time of the evidence. */
     @Test
     void evidenceOfAQuarantineKeepsItsTimeAfterLostDisks() {

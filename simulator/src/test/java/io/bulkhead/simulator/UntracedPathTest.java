@@ -231,6 +231,35 @@ class UntracedPathTest {
         assertThat(simulation.getOperator().findState(local.getId())).isEqualTo(FlowState.INSTALLED);
     }
 
+    /** After the backup, the second member moves into the SRLG of the first one's shortest alternative. */
+    @Test
+    void drainMovesNoMemberOntoTheUnknownPathOfAnother() {
+        String drained = addLink(source.get(0), destination, 100);
+        addLink(source.get(0), destination, 200, "duct");
+        String disjoint = addLink(source.get(0), destination, 300);
+        String cut = addLink(transit, destination, 100);
+        addLink(transit, destination, 200, "duct");
+        Simulation simulation = startSimulation(Map.of());
+        FlowSpec first = createSpec(1).setDiversityGroup("group").build();
+        installFlow(simulation, first);
+        installFlow(
+                simulation,
+                createSpec(2)
+                        .setSource(getEndpointId("b", 0))
+                        .setDiversityGroup("group")
+                        .build());
+        getParent(simulation).saveBackup();
+        setLinkCut(simulation, cut, true);
+        simulation.cluster().getGroup("b").injectFault(Group.Fault.KILL, 20 * SECOND_NS, true);
+        getParent(simulation).restoreBackup(SECOND_NS);
+        scheduler.runFor(8 * SECOND_NS);
+
+        startDrain(simulation, Element.Kind.LINK, drained);
+        scheduler.runFor(25 * SECOND_NS);
+
+        assertThat(listActiveLinks(simulation.fabric(), first)).containsExactly(disjoint);
+    }
+
     @Test
     void pinnedFlowRegainsAStandbyThatARestoreHasForgotten() {
         List<String> links = addParallelLinks(4);

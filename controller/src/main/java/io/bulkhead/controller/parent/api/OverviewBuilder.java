@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Describes the domains, boundary links and present alarms for operators. */
 public final class OverviewBuilder {
@@ -68,7 +69,7 @@ public final class OverviewBuilder {
                     .setDecisionRevision(decision == null ? 0 : decision.getRevision())
                     .setDrained(drainedDomains.get(child.number)));
             addDomainAlarms(alarms, child, status);
-            retainQuarantineAlarms(alarms, child);
+            correctQuarantineAlarms(alarms, child);
             addMembers(overview, child);
         }
         for (BoundaryLink link : topology.getInventory().getBoundaryLinksList()) {
@@ -103,48 +104,66 @@ public final class OverviewBuilder {
         return overview.addAllAlarms(alarms.values());
     }
 
-    /** A region that has lost its disks omits the alarm of a quarantine until it has that decision again. */
-    private void retainQuarantineAlarms(Map<String, Alarm> alarms, Child child) {
+    /** A region that is down, or has lost its disks, reports alarms that lack the latest decisions about its domains. */
+    private void correctQuarantineAlarms(Map<String, Alarm> alarms, Child child) {
+        Map<String, DomainStatus> reported = indexMembers(child);
         for (String id : topology.getDomain(child.number).getMemberDomainsList()) {
             Decision decision = decisions.findQuarantine(id);
+            if (decision == null) {
+                continue;
+            }
             Predicate<String> isQuarantineKey =
                     key -> key.startsWith("domain_quarantined " + child.id + "/") && key.endsWith("/" + id);
-            if (decision != null
-                    && decision.getQuarantine().getQuarantined()
+            DomainStatus.Builder status = checkMember(reported.get(id));
+            if (decision.getRevision() > status.getDecisionRevision()) {
+                applyUnreportedDecision(status, decision);
+                alarms.keySet().removeIf(isQuarantineKey);
+            }
+            if (status.getState() == TrustState.QUARANTINED
                     && alarms.keySet().stream().noneMatch(isQuarantineKey)) {
-                alarmsByKey.entrySet().stream()
+                // The subject of a nested region's domain also names the regions between.
+                String subject = alarmsByKey.entrySet().stream()
                         .filter(entry -> isQuarantineKey.test(entry.getKey()))
+                        .map(entry -> entry.getValue().getSubject())
                         .findFirst()
-                        .ifPresent(entry -> alarms.put(entry.getKey(), entry.getValue()));
+                        .orElse(child.id + "/" + id);
+                addTrustAlarm(alarms, subject, status.build());
             }
         }
     }
 
-    /** Lists each domain of a region once, with the region's word for its state. */
-    private void addMembers(Overview.Builder overview, Child child) {
+    private static Map<String, DomainStatus> indexMembers(Child child) {
         Map<String, DomainStatus> reported = new HashMap<>();
         child.getMembers().forEach(member -> reported.put(member.getId(), member.getStatus()));
+        return reported;
+    }
+
+    /** Returns the bounded part of what a region reports about one of its domains. */
+    private static DomainStatus.Builder checkMember(@Nullable DomainStatus status) {
+        DomainStatus.Builder checked = DomainStatus.newBuilder().setState(TrustState.UNREACHABLE);
+        if (status != null && status.getState() != TrustState.UNRECOGNIZED) {
+            checked.setState(status.getState()).setDecisionRevision(status.getDecisionRevision());
+            status.getEvidenceList().stream()
+                    .limit(MAX_MEMBER_EVIDENCE_COUNT)
+                    .forEach(evidence -> checked.addEvidenceBuilder()
+                            .setKind(truncate(evidence.getKind()))
+                            .setDetail(truncate(evidence.getDetail()))
+                            .setObservedAtMs(evidence.getObservedAtMs()));
+        }
+        return checked;
+    }
+
+    /** Lists each domain of a region once, with the region's word for its state. */
+    private void addMembers(Overview.Builder overview, Child child) {
+        Map<String, DomainStatus> reported = indexMembers(child);
         for (String id : topology.getDomain(child.number).getMemberDomainsList()) {
-            DomainStatus status = child.getSession() == null ? null : reported.get(id);
-            DomainStatus.Builder checked = overview.addMembersBuilder()
-                    .setId(id)
-                    .setRegion(child.id)
-                    .getStatusBuilder()
-                    .setDrained(decisions.isMemberDrained(child.id, id))
-                    .setState(TrustState.UNREACHABLE);
-            if (status != null && status.getState() != TrustState.UNRECOGNIZED) {
-                checked.setState(status.getState()).setDecisionRevision(status.getDecisionRevision());
-                status.getEvidenceList().stream()
-                        .limit(MAX_MEMBER_EVIDENCE_COUNT)
-                        .forEach(evidence -> checked.addEvidenceBuilder()
-                                .setKind(truncate(evidence.getKind()))
-                                .setDetail(truncate(evidence.getDetail()))
-                                .setObservedAtMs(evidence.getObservedAtMs()));
-            }
+            DomainStatus.Builder checked = checkMember(child.getSession() == null ? null : reported.get(id))
+                    .setDrained(decisions.isMemberDrained(child.id, id));
             Decision decision = decisions.findQuarantine(id);
             if (decision != null && decision.getRevision() > checked.getDecisionRevision()) {
                 applyUnreportedDecision(checked, decision);
             }
+            overview.addMembersBuilder().setId(id).setRegion(child.id).setStatus(checked);
         }
     }
 
@@ -175,7 +194,7 @@ public final class OverviewBuilder {
                 .count();
     }
 
-    private void addDomainAlarms(Map<String, Alarm> alarms, Child child, DomainStatus status) {
+    private void addTrustAlarm(Map<String, Alarm> alarms, String subject, DomainStatus status) {
         String evidence = String.join(
                 "; ",
                 status.getEvidenceList().stream()
@@ -188,10 +207,14 @@ public final class OverviewBuilder {
                         ^ item.getObservedAtMs())
                 .toList();
         if (status.getState() == TrustState.QUARANTINED) {
-            addAlarm(alarms, "domain_quarantined", child.id, evidence, 1, evidenceKeys);
+            addAlarm(alarms, "domain_quarantined", subject, evidence, 1, evidenceKeys);
         } else if (status.getState() == TrustState.SUSPECT) {
-            addAlarm(alarms, "domain_suspect", child.id, evidence, 1, evidenceKeys);
+            addAlarm(alarms, "domain_suspect", subject, evidence, 1, evidenceKeys);
         }
+    }
+
+    private void addDomainAlarms(Map<String, Alarm> alarms, Child child, DomainStatus status) {
+        addTrustAlarm(alarms, child.id, status);
         if (child.getSession() == null) {
             addAlarm(
                     alarms,

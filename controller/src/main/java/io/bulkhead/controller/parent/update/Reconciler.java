@@ -115,15 +115,21 @@ final class Reconciler {
         }
         unknownPaths.withdrawIfDue(flow, nowNs);
         if (flow.isCompliant() && unverifiedMembers.remove(flow)) {
-            // The paths forward, and are replaced once those of the other members are known.
-            flow.getPaths().forEach(path -> validator.invalidatePath(path, Validity.NONCOMPLIANT));
+            invalidatePaths(flow);
         }
         if (flow.isCompliant()) {
             task.compliantSinceNs = nowNs;
             task.hasLostUpdateToRequest = false;
             context.timeline.recordPhase(flow, RerouteTimeline.Phase.COMMITTED, nowNs);
             context.log.publishState(flow, FlowState.INSTALLED, null);
-            return leaveImpairedPaths(flow, task);
+            boolean needsMove = leaveImpairedPaths(flow, task);
+            if (!needsMove || awaitMembers(flow) == null) {
+                return needsMove;
+            }
+            if (needsRepair(flow)) {
+                invalidatePaths(flow);
+            }
+            return false;
         }
         if (!flow.isRoutedHere() || (flow.hasInvalidPath() && withdrawOverbookedPaths(flow, task))) {
             return false;
@@ -144,6 +150,11 @@ final class Reconciler {
             return !PinnedPaths.listLostPaths(flow).isEmpty();
         }
         return true;
+    }
+
+    /** The paths go on forwarding, and are replaced once those of the other members of the flow's group are known. */
+    private void invalidatePaths(Flow member) {
+        member.getPaths().forEach(path -> validator.invalidatePath(path, Validity.NONCOMPLIANT));
     }
 
     private void queueFlow(Flow flow, FlowTask task, long nowNs) {
@@ -216,12 +227,24 @@ final class Reconciler {
         if (member.isDeleteRequested()) {
             return null;
         }
-        for (Path path : FlowTask.of(member).uninspectedPaths) {
-            if (path.getState() == PathState.LIVE) {
-                return context.children.getSource(path.direction);
-            }
-        }
-        return findUnsurveyedChild(member);
+        Path uninspected = findUninspectedPath(member);
+        return uninspected == null ? findUnsurveyedChild(member) : context.children.getSource(uninspected.direction);
+    }
+
+    /** Returns whether another member of the group of {@code flow} has paths that it cannot avoid yet. */
+    static boolean hasUnknownMember(Flow flow) {
+        return flow.getGroup() != null
+                && flow.getGroup().getMembers().stream()
+                        .anyMatch(member -> member != flow
+                                && !member.isDeleteRequested()
+                                && (findUninspectedPath(member) != null || findUnsurveyedChild(member) != null));
+    }
+
+    private static @Nullable Path findUninspectedPath(Flow member) {
+        return FlowTask.of(member).uninspectedPaths.stream()
+                .filter(path -> path.getState() == PathState.LIVE)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Has {@code flow} wait for a member of its group whose paths it cannot avoid yet, and returns the child that is to describe them. */
