@@ -260,6 +260,30 @@ class UntracedPathTest {
         assertThat(listActiveLinks(simulation.fabric(), first)).containsExactly(disjoint);
     }
 
+    /** No member of the group crosses the absent domain, which has only a flow of its own. */
+    @Test
+    void memberIsRepairedBesideAnAbsentDomainOfARegionWithoutDisks() {
+        List<String> links = addParallelLinks(2);
+        addLink(source.get(1), source.get(2), 100);
+        addLink(source.get(0), source.get(1), 100);
+        addLink(transit, destination, 100);
+        Simulation simulation = startSimulation(Map.of("a", "west", "b", "west", "e", "east"));
+        FlowSpec flow = createSpec(1).setDiversityGroup("group").build();
+        installFlow(simulation, flow);
+        installFlow(
+                simulation,
+                createSpec(2).setSource(getEndpointId("a", 1)).setDestination(getEndpointId("a", 2)).setDiversityGroup("group").build());
+        installFlow(simulation, createSpec(3).setSource(getEndpointId("b", 0)).build());
+        simulation.cluster().getGroup("b").injectFault(Group.Fault.KILL, 60 * SECOND_NS, true);
+        simulation.cluster().getGroup("west").loseDisks(false, SECOND_NS);
+        scheduler.runFor(8 * SECOND_NS);
+
+        setLinkCut(simulation, links.get(0), true);
+
+        assertThat(simulation.getOperator().findState(flow.getId())).isEqualTo(FlowState.INSTALLED);
+        assertThat(listActiveLinks(simulation.fabric(), flow)).containsExactly(links.get(1));
+    }
+
     @Test
     void pinnedFlowRegainsAStandbyThatARestoreHasForgotten() {
         List<String> links = addParallelLinks(4);
