@@ -1,19 +1,12 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.simulator.cluster.Cluster;
-import io.bulkhead.simulator.runtime.Scheduler;
-import io.bulkhead.protocol.ChangeCause;
-import io.bulkhead.protocol.Element;
-import io.bulkhead.model.FlowState;
-import io.bulkhead.model.network.Switch;
-import io.bulkhead.simulator.OperationsClient.Target;
-import java.util.Map;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowHistory;
@@ -21,10 +14,17 @@ import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.GetHistory;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
+import io.bulkhead.simulator.OperationsClient.Target;
+import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FlowHistoryTest {
     private final ChainFixture fixture = new ChainFixture("200 a b e");
@@ -106,11 +106,17 @@ class FlowHistoryTest {
         Switch neighbour = builder.addDomain("b", 1).get(0);
         boolean isLocal = destinationDomain.equals("a");
         List<String> links = IntStream.rangeClosed(1, 4)
-                .mapToObj(index -> builder.addLink(switches.get(0), isLocal ? switches.get(1) : neighbour, 100 * index, TestNetworks.WIDE_KBPS, List.of()))
+                .mapToObj(index -> builder.addLink(
+                        switches.get(0),
+                        isLocal ? switches.get(1) : neighbour,
+                        100 * index,
+                        TestNetworks.WIDE_KBPS,
+                        List.of()))
                 .toList();
         builder.addLink(switches.get(1), isLocal ? neighbour : switches.get(0), 100, TestNetworks.WIDE_KBPS, List.of());
         builder.addLink(neighbour, builder.addDomain("e", 1).get(0), 100, TestNetworks.WIDE_KBPS, List.of());
-        ContainmentFixture network = new ContainmentFixture(builder.build(), hasRegions ? Map.of("a", "west", "b", "west", "e", "east") : Map.of());
+        ContainmentFixture network = new ContainmentFixture(
+                builder.build(), hasRegions ? Map.of("a", "west", "b", "west", "e", "east") : Map.of());
         FlowSpec flow = TestNetworks.createFlow(1, 1_000).toBuilder()
                 .setDestination(NetworkBuilder.getEndpointId(destinationDomain, isLocal ? 1 : 0))
                 .build();
@@ -118,15 +124,21 @@ class FlowHistoryTest {
 
         network.simulation.fabric().setLinkCut(links.get(0), true, 0);
         network.runForMs(5_000);
-        new OperationsClient(network.simulation).setDrain(new Target(Element.Kind.LINK, links.get(1), isLocal ? "a" : null), true);
+        new OperationsClient(network.simulation)
+                .setDrain(new Target(Element.Kind.LINK, links.get(1), isLocal ? "a" : null), true);
         network.runForMs(10_000);
         network.simulation.fabric().setLinkCut(links.get(2), true, 0);
         network.runForMs(5_000);
 
-        assertThat(readHistory(network.simulation.cluster(), network.simulation.scheduler(), flow).getEntriesList())
+        assertThat(readHistory(network.simulation.cluster(), network.simulation.scheduler(), flow)
+                        .getEntriesList())
                 .filteredOn(entry -> entry.getState() == FlowState.INSTALLED)
                 .map(FlowHistory.Entry::getCause)
-                .containsExactly(ChangeCause.REQUEST, ChangeCause.PATH_FAILURE, ChangeCause.MAINTENANCE, ChangeCause.PATH_FAILURE);
+                .containsExactly(
+                        ChangeCause.REQUEST,
+                        ChangeCause.PATH_FAILURE,
+                        ChangeCause.MAINTENANCE,
+                        ChangeCause.PATH_FAILURE);
     }
 
     private FlowHistory readHistory(FlowSpec flow) {
@@ -135,8 +147,7 @@ class FlowHistoryTest {
 
     private static FlowHistory readHistory(Cluster cluster, Scheduler scheduler, FlowSpec flow) {
         List<FlowHistory> histories = new ArrayList<>();
-        cluster
-                .getOperator()
+        cluster.getOperator()
                 .sendRequest(
                         GatewayMessage.newBuilder()
                                 .setGetHistory(GetHistory.newBuilder().setFlowId(flow.getId())),

@@ -272,7 +272,11 @@ class UntracedPathTest {
         installFlow(simulation, flow);
         installFlow(
                 simulation,
-                createSpec(2).setSource(getEndpointId("a", 1)).setDestination(getEndpointId("a", 2)).setDiversityGroup("group").build());
+                createSpec(2)
+                        .setSource(getEndpointId("a", 1))
+                        .setDestination(getEndpointId("a", 2))
+                        .setDiversityGroup("group")
+                        .build());
         installFlow(simulation, createSpec(3).setSource(getEndpointId("b", 0)).build());
         simulation.cluster().getGroup("b").injectFault(Group.Fault.KILL, 60 * SECOND_NS, true);
         simulation.cluster().getGroup("west").loseDisks(false, SECOND_NS);

@@ -12,6 +12,7 @@ import io.bulkhead.controller.parent.update.StateRecovery;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.FlowAssignment;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Ingress;
@@ -348,7 +349,10 @@ final class InheritedFlows implements RouteTable.Listener {
         IngressStatus status = createStatus(flow).build();
         if (!Objects.equals(status, inherited.reportedStatus)) {
             inherited.reportedStatus = status;
-            report.addStatus(status);
+            report.addStatus(
+                    inherited.isDelegated && flow.getCause() == ChangeCause.MAINTENANCE
+                            ? status.toBuilder().setIsMaintenance(true).build()
+                            : status);
         }
     }
 

@@ -101,6 +101,13 @@ final class Retirer {
         long revision = resolveRevision(direction, status, livePaths);
         boolean isChanged = !livePaths.equals(previousPaths) || revision != direction.getPathsRevision();
 
+        if (direction.isDelegated()
+                && !direction.isAwaitingIngress()
+                && flow.getState() == FlowState.INSTALLED
+                && !livePaths.equals(previousPaths)) {
+            // The child has changed the paths by itself.
+            context.log.setCause(flow, status.getIsMaintenance() ? ChangeCause.MAINTENANCE : ChangeCause.PATH_FAILURE);
+        }
         boolean isRejected = retireOtherPaths(direction, listedPaths, isAnswer, isReplaced);
         paths.setLivePaths(direction, livePaths, revision);
         if (isAnswer) {

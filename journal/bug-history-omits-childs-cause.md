@@ -1,0 +1,13 @@
+# A history gave the previous cause for a move that a child had made
+
+**Found by** a model-made tester, on real processes.
+
+**Symptom.** A region repaired a flow, or moved it for a drain, and the entry repeated the flow's previous cause, such as `request`. The test showed the same for a domain's repair of a local flow.
+
+**Cause.** Only the group that moved the flow set its cause.
+
+**Fix.** A change that a child makes to an installed flow has the cause `path_failure`, or `maintenance` if a region sets `IngressStatus.is_maintenance`. It costs that one field.
+
+**Limit.** A Hello lacks the field, so a region's drain while it has no session shows as `path_failure`.
+
+**Test.** `FlowHistoryTest.historyHasTheCauseOfAChildsMove`.
