@@ -204,11 +204,7 @@ final class RegionPlanner {
 
     /** Waits out the election of an endpoint's child, and an Ingress that would consume the new hold. */
     private boolean canStart(Request request, long nowNs) {
-        StateRecovery recovery = context.engine().recovery;
-        // The prefix of a route that is still lost would pass for a first leg, and its links would not be avoided.
-        if (request.reserve.getRequest().getGroupLegSourcesCount() > 0
-                && recovery.isActive()
-                && recovery.isReadAwaited()) {
+        if (mayLackGroupLeg(request.reserve.getRequest())) {
             return false;
         }
         Flow flow = context.flows().findByKey(request.reserve.getFlowKey());
@@ -218,6 +214,18 @@ final class RegionPlanner {
         return !isBlocked
                 || nowNs - request.waitStartNs
                         > context.environment().getSettings().failoverGraceNs();
+    }
+
+    /** The prefix of a route that is still lost would pass for a first leg, and its links would not be avoided. */
+    private boolean mayLackGroupLeg(LegRequest message) {
+        StateRecovery recovery = context.engine().recovery;
+        return message.getGroupLegSourcesCount() > 0
+                && recovery.isActive()
+                && recovery.isReadAwaited()
+                && message.getGroupLegIdsList().stream()
+                        .filter(legId -> legs.findLeg(legId) == null)
+                        .map(legId -> context.topology().findEndpoint(message.getGroupLegSourcesOrDefault(legId, -1)))
+                        .anyMatch(source -> source == null || !recovery.hasAdoptedFlows(source));
     }
 
     private boolean isFailingOver(int domain, long nowNs) {

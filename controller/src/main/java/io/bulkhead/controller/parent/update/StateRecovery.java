@@ -7,6 +7,7 @@ import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
@@ -357,6 +358,12 @@ public final class StateRecovery {
                         || (isSelected.test(child.number) && (current.countUnread(child) > 0 || !isResolved(child))))
                 .map(child -> child.id)
                 .toList();
+    }
+
+    /** Returns whether an active recovery has adopted all paths that start at {@code source}. */
+    public boolean hasAdoptedFlows(EndpointEntry source) {
+        return !Objects.requireNonNull(surveys).isEndpointUnread(source)
+                && isResolved(context.children.getChild(source.getDomain()));
     }
 
     /** Returns whether the ingress of {@code direction} may have paths that this group does not know. */
