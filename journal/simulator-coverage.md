@@ -97,3 +97,12 @@ Earlier sweeps found these faults, for which we made no fix:
 | 21143704 at a5e875f4, and five others | A region with lost disks confirms the removal of an unknown flow, which a domain still has pending for a disconnected switch. The survey would have to list pending removals. |
 | 11157785 | A liar's wrong first leg goes undetected after its release, and the flow stays `installed`. |
 | 11211976 | A flow uses a `route_flap` liar twice, when honest domains are last resorts too. |
+
+## Seeds with frequent losses of disks
+
+Before release 0.4.0, 6,001 new three-tier seeds passed at e6f439c7. With the probabilities in `RandomFaults` raised to 0.5 for a domain's disks, 1 for a region's and 0.2 for a long outage, 3 of 6,000 failed.
+Two are fixed: [an underestimated path](bug-region-underestimates-adopted-path.md) and [blocked group members](bug-absent-domain-blocks-group-members.md).
+
+The third, a `FAIL_STATIC`, has no fix and no scripted test. A switch restarted while it was disconnected for 5 s. Just after its return, the region made its domain suspect with
+`no_transit_delivery`, and reported routes through the domain as lossy. A standby that avoided the switch was replaced 3 s later. The likely cause is `BlackholeDetector`'s
+evacuation of a silent domain, on losses from before the switch's return.
