@@ -10,7 +10,7 @@
 
 That limit refused a wide flow of high priority, so a flow now evicts further entries until their bandwidths add up to its own. This was not measured at full size.
 
-**Cost.** A flow stays refused in the plan, although its priority is higher, if those that it evicts are not on the full link. A complete fix needs domains to name the entries on their full links.
+**Cost.** A flow stays refused in the plan, although its priority is higher, if those that it evicts are not on the full link. They are now [spread over the legs](bug-plan-overtakes-urgent-flow.md). A complete fix needs domains to name the entries on their full links.
 
 **Test.** `RepairOrderTest.preemptionLeavesMostOfAPlanReady`. `wideFlowThatIsAddedToAFullPlanTakesTheCapacityOfManyLowerPriorities` has the wide flow.
 

@@ -37,6 +37,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A [repaired path can be shut](bug-repaired-path-shut.md) for up to 0.9 s after its repair.
 - A false refusal is possible [beside an overloaded region](bug-refusals-of-slow-or-orphaned-region.md), and for the capacity of failed transit routes while the top group is down.
 - A flow that moves counts twice on a port with [stale paths](bug-stale-path-closes-port.md).
+- A large plan [precedes an urgent flow](bug-plan-overtakes-urgent-flow.md) for which it has no path.
 - A region's repairs do not wait for [more urgent ones](bug-repair-order.md) of the top group on the links inside a domain.
 - With three tiers and disk losses made frequent, 1 of 10,000 seeds failed. A region with old disks reported an obsolete refusal before it noticed
   its loss, and the top group then replaced a healthy path. See [Lost state](lost-state.md).

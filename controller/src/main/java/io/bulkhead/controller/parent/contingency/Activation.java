@@ -68,7 +68,7 @@ final class Activation {
         overlay = plan.overlay;
         startNs = nowNs;
         waitingSlots = (BitSet) admission.admittedSlots.clone();
-        unpublishedRefusals = (BitSet) entries.refusedSlots.clone();
+        unpublishedRefusals = (BitSet) admission.refusedSlots.clone();
         admission.activates.forEach((domain, activate) -> {
             overlay.getOutbox(domain).setActivate(activate);
             awaitedDomains.set(domain);

@@ -1,26 +1,35 @@
 package io.bulkhead.controller.parent.contingency;
 
 import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.protocol.Activate;
 import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.RepairRanks;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which entries of a plan fire for the failures reported so far, and fit the real boundary links. It changes nothing. */
 final class Admission {
+    /** Withheld entries are negotiated after the cut, which would take seconds for those of a large plan. */
+    private static final int MAX_WITHHELD_COUNT = 1_024;
+
     /** The entries of which every broken path was reported by a domain on it. */
     final BitSet triggeredSlots;
 
     final BitSet admittedSlots = new BitSet();
 
-    /** The triggered entries that have new paths, and replace no surviving path. */
+    /** The triggered entries that have new paths, and are neither placeholders nor withheld. */
     final BitSet candidates;
+
+    /** The entries whose refusals hold if the whole risk has failed. */
+    final BitSet refusedSlots;
 
     // By route index.
     final BitSet shutRoutes = new BitSet();
@@ -48,6 +57,7 @@ final class Admission {
             long failedWitnesses,
             IntSet offeredLabels,
             List<RecentFailures.Failure> earlierFailures,
+            Stream<Flow> unplannedFlows,
             @Nullable Admission previous) {
         this.earlierFailures = earlierFailures;
         this.failedWitnesses = failedWitnesses;
@@ -69,10 +79,9 @@ final class Admission {
         }
         candidates = (BitSet) triggeredSlots.clone();
         candidates.and(entries.committableSlots);
-        // Go precedes the probe of the activated hops, so it must not take a flow off a path that forwards. Such an
-        // entry only
-        // keeps the others from its capacity, and its flow is negotiated afterwards.
-        candidates.andNot(entries.survivorMovingSlots);
+        candidates.andNot(entries.placeholderSlots);
+        refusedSlots = (BitSet) entries.refusedSlots.clone();
+        refusedSlots.andNot(entries.placeholderSlots);
 
         BitSet unusableRoutes = findUnusableRoutes(parent, plan.overlay);
         unusableRoutes.or(plan.findAvoidedRoutes());
@@ -82,7 +91,53 @@ final class Admission {
                 admitEntry(slot);
             }
         }
+        withholdLessUrgentEntries(plan.overlay, unplannedFlows);
         activates = createActivates();
+    }
+
+    /** An activation precedes every negotiation, so it must not take capacity that a more urgent flow may need. */
+    private void withholdLessUrgentEntries(Overlay overlay, Stream<Flow> unplannedFlows) {
+        int rank = entries.findMinRank(findUncoveredSlots());
+        if (entries.findSlotsAfterRank(admittedSlots, rank).cardinality() > MAX_WITHHELD_COUNT) {
+            return;
+        }
+        rank = unplannedFlows.mapToInt(flow -> computeRank(overlay, flow)).reduce(rank, Math::min);
+        BitSet withheldSlots = entries.findSlotsAfterRank(admittedSlots, rank);
+        if (withheldSlots.isEmpty() || withheldSlots.cardinality() > MAX_WITHHELD_COUNT) {
+            return;
+        }
+        withheldSlots.stream().forEach(slot -> {
+            for (int index = 0; index < EntryTable.PATH_COUNT; index++) {
+                reserveRoute(
+                        entries.newRoutes.getInt(EntryTable.PATH_COUNT * slot + index),
+                        -entries.bandwidthsKbps.getInt(slot));
+            }
+        });
+        admittedSlots.andNot(withheldSlots);
+        candidates.andNot(withheldSlots);
+        // A refused flow would be negotiated as a retry, after the withheld ones.
+        refusedSlots.andNot(entries.capacityLimitedSlots);
+    }
+
+    /** Returns the triggered entries that may need more capacity than the activation gives or leaves them. */
+    private BitSet findUncoveredSlots() {
+        BitSet slots = (BitSet) triggeredSlots.clone();
+        slots.andNot(admittedSlots);
+        slots.andNot(entries.placeholderSlots);
+        slots.andNot(entries.refusedSlots);
+        slots.or(entries.capacityLimitedSlots);
+        slots.and(triggeredSlots);
+        return slots;
+    }
+
+    /** Returns the rank of the repair of {@code flow}, or {@link RepairRanks#COUNT} if the failure causes none. */
+    private int computeRank(Overlay overlay, Flow flow) {
+        long brokenCount = flow.getPaths().stream()
+                .filter(path -> (overlay.findWitnesses(path) & failedWitnesses) != 0)
+                .count();
+        return brokenCount == 0 || flow.isDeleteRequested() || flow.getSpec().getPinned()
+                ? RepairRanks.COUNT
+                : RepairRanks.computeRank(brokenCount == flow.getPaths().size(), flow.getPriority());
     }
 
     boolean isFor(Plan plan, long witnesses) {

@@ -8,6 +8,7 @@ import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.PlanEntryRecord;
 import io.bulkhead.protocol.PlannedIngress;
 import io.bulkhead.protocol.PlannedPath;
+import io.bulkhead.routing.RepairRanks;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -28,9 +29,7 @@ final class Entry {
     }
 
     /** Flows with no survivor first, and then by priority. */
-    static final Comparator<Entry> BY_PRIORITY = Comparator.comparingInt(
-                    (Entry entry) -> entry.oldPaths.size() - entry.brokenPaths.size())
-            .thenComparingInt(entry -> -entry.flow.getPriority());
+    static final Comparator<Entry> BY_PRIORITY = Comparator.comparingInt(entry -> entry.rank);
 
     /** The order of repairs after a real cut. */
     static final Comparator<Entry> BY_URGENCY = BY_PRIORITY.thenComparingInt(entry -> entry.bandwidthKbps);
@@ -48,6 +47,9 @@ final class Entry {
     /** Those of {@link #oldPaths} that the risk breaks. */
     final List<Path> brokenPaths;
 
+    /** See {@link RepairRanks}. */
+    final int rank;
+
     /** The {@link Overlay#findWitnesses} of its broken paths, which it counts against; none in a trial. */
     long witnesses;
 
@@ -63,6 +65,9 @@ final class Entry {
     /** Set unless the new paths make the flow compliant. */
     @Nullable
     Refusal refusal;
+
+    /** Whether the capacity of other entries might lift {@link #refusal}. */
+    boolean isCapacityLimited;
 
     /**
      * The entry of a bidirectional flow's other direction. The two are negotiated and invalidated together, and activated
@@ -84,16 +89,16 @@ final class Entry {
         revision = flow.getRevision();
         bandwidthKbps = flow.getSpec().getBandwidthKbps();
         oldPaths = flow.getPaths();
+        rank = RepairRanks.computeRank(oldPaths.size() == brokenPaths.size(), flow.getPriority());
     }
 
-    /** Returns whether the flow is at rest, and its logged record says so. A flow that depends on others is negotiated after the cut. */
+    /** Returns whether the flow is at rest, and its logged record says so. */
     static boolean isPlannable(Flow flow) {
         return !flow.getPaths().isEmpty()
                 && flow.wasPlaced()
                 && flow.isLogged()
                 && flow.findAwaitedDirection() == null
                 && !flow.isDeleteRequested()
-                && flow.getGroup() == null
                 && flow.isAligned()
                 && !flow.getSpec().getPinned();
     }
@@ -121,6 +126,14 @@ final class Entry {
 
     boolean movesSurvivor() {
         return !keepsSurvivor && !newPaths.isEmpty();
+    }
+
+    /**
+     * Returns whether the entry only keeps others from its capacity, and its flow is negotiated after the cut. Go precedes the
+     * probe of the activated hops, so it must not move a survivor, and a group's other members may have moved since.
+     */
+    boolean isPlaceholder() {
+        return flow.getGroup() != null || (findSurvivor() != null && movesSurvivor());
     }
 
     List<Path> getKeptPaths() {

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,10 @@ final class EntryIndex {
             unplannedFlows.put(flow.key, flow);
         }
         changedFlows.clear();
+    }
+
+    Collection<Flow> getUnplannedFlows() {
+        return unplannedFlows.values();
     }
 
     /** Returns a flow that may lack an entry in some plan, or null. */

@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.contingency;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.routing.RepairRanks;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +31,20 @@ final class EntryTable {
     /** The ready entries that have new paths. */
     final BitSet committableSlots = new BitSet();
 
-    /** Those of {@link #committableSlots} whose new paths replace a path that the risk does not break. */
-    final BitSet survivorMovingSlots = new BitSet();
+    /** The ready entries for which {@link Entry#isPlaceholder} holds. */
+    final BitSet placeholderSlots = new BitSet();
 
     /** The ready entries that have a refusal. */
     final BitSet refusedSlots = new BitSet();
+
+    /** Those of {@link #refusedSlots} that lack capacity. */
+    final BitSet capacityLimitedSlots = new BitSet();
+
+    final BitSet staleSlots = new BitSet();
+
+    /** The live entries, by {@link Entry#rank}. */
+    final List<BitSet> slotsByRank =
+            Stream.generate(BitSet::new).limit(RepairRanks.COUNT).toList();
 
     // By slot.
     final IntArrayList bandwidthsKbps = new IntArrayList();
@@ -84,6 +95,7 @@ final class EntryTable {
         Entry entry = new Entry(plan, freeSlots.popInt(), flow, brokenPaths);
         entries.set(entry.slot, entry);
         liveSlots.set(entry.slot);
+        slotsByRank.get(entry.rank).set(entry.slot);
         bandwidthsKbps.set(entry.slot, entry.bandwidthKbps);
         sourceDomains.set(entry.slot, flow.source.getDomain());
         for (int index = 0; index < PATH_COUNT; index++) {
@@ -112,7 +124,8 @@ final class EntryTable {
     void markReady(Entry entry) {
         entry.state = Entry.State.READY;
         committableSlots.set(entry.slot, !entry.newPaths.isEmpty());
-        survivorMovingSlots.set(entry.slot, entry.findSurvivor() != null && entry.movesSurvivor());
+        placeholderSlots.set(entry.slot, entry.isPlaceholder());
+        capacityLimitedSlots.set(entry.slot, entry.refusal != null && entry.isCapacityLimited);
         refusedSlots.set(entry.slot, entry.refusal != null);
     }
 
@@ -120,7 +133,10 @@ final class EntryTable {
         entry.state = Entry.State.STALE;
         liveSlots.clear(entry.slot);
         committableSlots.clear(entry.slot);
-        survivorMovingSlots.clear(entry.slot);
+        placeholderSlots.clear(entry.slot);
+        capacityLimitedSlots.clear(entry.slot);
+        slotsByRank.get(entry.rank).clear(entry.slot);
+        staleSlots.set(entry.slot);
         refusedSlots.clear(entry.slot);
     }
 
@@ -129,6 +145,7 @@ final class EntryTable {
         entry.newRoutes = List.of();
         setNewRoutes(entry);
         entries.set(entry.slot, null);
+        staleSlots.clear(entry.slot);
         freeSlots.add(entry.slot);
     }
 
@@ -195,6 +212,23 @@ final class EntryTable {
             }
         }
         return triggered;
+    }
+
+    /** Returns the lowest rank among the live {@code slots}, or {@link RepairRanks#COUNT} if there is none. */
+    int findMinRank(BitSet slots) {
+        int rank = 0;
+        while (rank < RepairRanks.COUNT && !slotsByRank.get(rank).intersects(slots)) {
+            rank++;
+        }
+        return rank;
+    }
+
+    /** Returns those of {@code slots} that are less urgent than {@code rank}. */
+    BitSet findSlotsAfterRank(BitSet slots, int rank) {
+        BitSet found = new BitSet();
+        slotsByRank.stream().skip(rank + 1L).forEach(found::or);
+        found.and(slots);
+        return found;
     }
 
     private int indexRoute(Route route, Overlay overlay) {

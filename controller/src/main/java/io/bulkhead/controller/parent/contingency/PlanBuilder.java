@@ -100,6 +100,9 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     final Plan plan;
     final RouteVerifier<Entry> verifier;
 
+    /** The flows at risk that were not {@link Entry#isPlannable} at their last change. */
+    final Set<Flow> unplannableFlows = new ObjectLinkedOpenHashSet<>();
+
     private final ParentContext parent;
     private final PlannedCommits commits;
     private final Negotiator<EntryAttempt> negotiator;
@@ -210,6 +213,13 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     void addFlow(Flow flow) {
         boolean isEligible =
                 isTrial ? !flow.getPaths().isEmpty() && !flow.isDeleteRequested() : Entry.isPlannable(flow);
+        if (!isEligible
+                && !flow.isDeleteRequested()
+                && flow.getPaths().stream().anyMatch(path -> plan.overlay.findWitnesses(path) != 0)) {
+            unplannableFlows.add(flow);
+        } else {
+            unplannableFlows.remove(flow);
+        }
         Entry entry = (isPopulated || scan != null) && isEligible ? plan.addEntry(flow) : null;
         if (entry != null && (isTrial ? needsTrialNegotiation(entry) : !preemptions.deferIfEvicted(entry))) {
             changedEntries.add(entry);
@@ -223,6 +233,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
                 && planned.state == Entry.State.READY
                 && planned.refusal == null
                 && planned.isCurrent()
+                && flow.getGroup() == null
                 && !plan.hasUnusableRoute(planned)) {
             entry.keepsSurvivor = planned.keepsSurvivor;
             plan.setTrialPaths(
@@ -298,7 +309,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         // Only its domain knows the shared SRLGs of a path that the domain placed.
         boolean keepsSurvivor = survivor != null && (survivor.isPlacedHere() || attempt.staysInterior);
         Path credited = attempt.findCreditedPath();
-        attempt.relatedPaths = isTrial ? plan.getRelatedPaths(attempt.entry) : RelatedPaths.NONE;
+        attempt.relatedPaths = getRelatedPaths(attempt.entry);
         Negotiation.Options options = new Negotiation.Options(
                 credited == null ? List.of() : List.of(credited.getRecord()),
                 survivor != null && keepsSurvivor ? survivor.getRecord() : null,
@@ -307,6 +318,16 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
                 avoidedLinks);
         negotiator.beginNegotiation(
                 attempt, new Negotiation(attempt.entry.flow.getSpec(), options, attempt.relatedPaths));
+    }
+
+    private RelatedPaths getRelatedPaths(Entry entry) {
+        if (isTrial) {
+            return plan.getRelatedPaths(entry);
+        }
+        // The survivor is not credited, in either direction.
+        return entry.flow.getGroup() == null
+                ? RelatedPaths.NONE
+                : new RelatedPaths(List.of(), plan.getRelatedPaths(entry).groupPaths());
     }
 
     /** No hold may be released later in this step. */
@@ -328,7 +349,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         Entry entry = attempt.entry;
         if (!entry.isLive()) {
             endAttempt(attempt);
-        } else if (isTrial && !attempt.relatedPaths.equals(plan.getRelatedPaths(entry))) {
+        } else if (!attempt.relatedPaths.equals(getRelatedPaths(entry))) {
             // Another member of its group has new paths.
             beginNegotiation(attempt, nowNs);
         } else if (step instanceof Step.Agreed agreed) {
@@ -344,6 +365,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
 
     private void widenOrRefuse(EntryAttempt attempt, Step.Refused refused, long nowNs) {
         Entry entry = attempt.entry;
+        entry.isCapacityLimited |= refused.capacityLimited();
         if (attempt.staysInterior) {
             attempt.staysInterior = false;
             beginNegotiation(attempt, nowNs);

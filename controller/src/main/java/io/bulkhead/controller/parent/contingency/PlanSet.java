@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the risks to plan for, and keeps their plans current in the time that real updates leave. */
@@ -111,6 +112,15 @@ final class PlanSet implements RouteTable.Listener {
                 .map(builder -> builder.plan)
                 .filter(plan -> plan.overlay.isDamaged())
                 .toList();
+    }
+
+    /** Includes the flows at risk that have no live entry in {@code plan}, unless the budget denied them one. */
+    Stream<Flow> streamUnplannedFlows(Plan plan) {
+        return Stream.of(
+                        plan.entries.staleSlots.stream().mapToObj(slot -> plan.entries.getEntry(slot).flow.owner),
+                        index.getUnplannedFlows().stream().filter(flow -> plan.findEntry(flow) == null),
+                        builders.get(plan.id).unplannableFlows.stream())
+                .flatMap(flows -> flows);
     }
 
     @Override

@@ -1,18 +1,22 @@
 package io.bulkhead.controller.parent.contingency;
 
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.Shortage;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Gives an entry that was planned late the capacity of less urgent ones, as a plan built at once would. Those are planned
@@ -36,7 +40,7 @@ final class Preemptions {
     private final LongSet evictedKeys = new LongOpenHashSet();
     private final List<Entry> waitingEntries = new ArrayList<>();
 
-    /** Refused while {@link #MAX_EVICTION_COUNT} entries were out, so they have not had their turn to evict. */
+    /** Refused while other entries were out, so they have not had their turn to evict. */
     private final Set<Entry> blockedEntries = new LinkedHashSet<>();
 
     Preemptions(Plan plan) {
@@ -52,44 +56,98 @@ final class Preemptions {
             blockedEntries.add(entry);
             return false;
         }
-        refusedEpochs.put(entry.flow.key, entry.epoch);
         if (isInitial) {
+            refusedEpochs.put(entry.flow.key, entry.epoch);
             return false;
         }
-        List<Entry> candidates = plan.entries.committableSlots.stream()
+        List<Entry> candidates = plan.entries.findSlotsAfterRank(plan.entries.committableSlots, entry.rank).stream()
                 .mapToObj(plan.entries::getEntry)
-                .filter(other -> Entry.BY_PRIORITY.compare(entry, other) < 0 && crossesShortage(other, shortage))
+                .filter(other -> computeShortageKey(other, shortage) != 0)
                 .sorted(Entry.BY_URGENCY.reversed())
                 .toList();
-        int remainingCount = MAX_EVICTION_COUNT - evictedKeys.size();
+        if (candidates.isEmpty() && hasEvicted()) {
+            // Its candidates may be out for another flow, and would take the capacity again.
+            blockedEntries.add(entry);
+            return false;
+        }
+        refusedEpochs.put(entry.flow.key, entry.epoch);
+        // Any leg may be the one on a full link, so each group gives up the flow's bandwidth.
         long freedKbps = 0;
-        for (Entry other : candidates) {
-            if (remainingCount <= 0 && freedKbps >= entry.bandwidthKbps) {
+        for (List<Entry> group : groupCandidates(candidates, shortage)) {
+            if (evictedKeys.size() >= MAX_EVICTION_COUNT && freedKbps >= entry.bandwidthKbps) {
                 break;
             }
-            remainingCount--;
-            plan.invalidateEntry(other);
-            Entry forward = other.flow.isReverse() && other.opposite != null ? other.opposite : other;
-            refusedEpochs.put(forward.flow.key, forward.epoch);
-            if (evictedKeys.add(forward.flow.key)) {
-                freedKbps += other.bandwidthKbps;
+            long groupKbps = 0;
+            for (int index = 0; index < group.size() && groupKbps < entry.bandwidthKbps; index++) {
+                groupKbps += evictEntry(group.get(index), candidates.get(0).rank);
+            }
+            freedKbps += groupKbps;
+        }
+        // Other negotiations may take some of the capacity first.
+        for (Entry other : candidates) {
+            if (evictedKeys.size() < MAX_EVICTION_COUNT) {
+                evictEntry(other, candidates.get(0).rank);
             }
         }
         return !candidates.isEmpty() && preemptingEntries.add(entry);
     }
 
-    private static boolean crossesShortage(Entry entry, Shortage shortage) {
-        if (!entry.newPaths.isEmpty() && shortage.findDomain(domain -> domain == entry.flow.source.getDomain()) >= 0) {
-            return true;
+    /** Groups them by their legs and links in {@code shortage}. The widest groups come first, as the likeliest to fill a link. */
+    private static List<List<Entry>> groupCandidates(List<Entry> candidates, Shortage shortage) {
+        record Group(List<Entry> entries, long totalKbps) {}
+        return candidates.stream()
+                .collect(Collectors.groupingBy(
+                        entry -> computeShortageKey(entry, shortage), LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .map(entries -> new Group(
+                        entries,
+                        entries.stream().mapToLong(entry -> entry.bandwidthKbps).sum()))
+                .sorted(Comparator.comparingLong(Group::totalKbps).reversed())
+                .map(Group::entries)
+                .toList();
+    }
+
+    /** Returns the bandwidth that it frees. An entry that is more urgent than {@code maxRank} may evict in turn. */
+    private long evictEntry(Entry entry, int maxRank) {
+        plan.invalidateEntry(entry);
+        Entry forward = entry.flow.isReverse() && entry.opposite != null ? entry.opposite : entry;
+        if (entry.rank == maxRank) {
+            refusedEpochs.put(forward.flow.key, forward.epoch);
+        } else {
+            refusedEpochs.remove(forward.flow.key);
         }
-        for (Route route : entry.newRoutes) {
-            // A bidirectional flow may lack capacity in either direction of a link.
-            if (shortage.findDomain(domain -> route.findDomainIndex(domain) >= 0) >= 0
-                    || Arrays.stream(route.links).anyMatch(link -> shortage.hasLink(link >> 1))) {
-                return true;
+        return evictedKeys.add(forward.flow.key) ? entry.bandwidthKbps : 0;
+    }
+
+    /** Returns a hash of the legs and directed links that {@code entry} has in {@code shortage}, or 0 if it has none. */
+    private static long computeShortageKey(Entry entry, Shortage shortage) {
+        long key = 0;
+        if (hasDomain(shortage, entry.flow.source.getDomain())) {
+            for (PathRecord path : entry.newPaths) {
+                key = addToKey(key, path.getFirstLegId());
             }
         }
-        return false;
+        for (Route route : entry.newRoutes) {
+            for (int hop = 0; hop < route.links.length; hop++) {
+                // A bidirectional flow may lack capacity in either direction of a link.
+                if (shortage.hasLink(route.links[hop] >> 1)) {
+                    key = addToKey(key, route.links[hop]);
+                }
+                if (hasDomain(shortage, route.domains[hop + 1])) {
+                    key = addToKey(key, route.getLegId(hop));
+                }
+            }
+        }
+        return key;
+    }
+
+    private static boolean hasDomain(Shortage shortage, int domain) {
+        return shortage.findDomain(candidate -> candidate == domain) >= 0;
+    }
+
+    private static long addToKey(long key, long value) {
+        return HashCommon.murmurHash3(31 * key + value) | 1;
     }
 
     /** Returns whether {@code entry} is that of an evicted flow, and waits for {@link #resumeEvicted}. */

@@ -240,6 +240,7 @@ final class Trigger {
                 failedWitnesses,
                 engine.plannedCommits.collectOfferedLabels(),
                 recentFailures.listFailures(),
+                plans.streamUnplannedFlows(plan),
                 firstAdmission);
     }
 
