@@ -46,3 +46,14 @@ round trip bounds what that processor adds. A link's excess beyond the local tok
 **Cost.** One more packet-out for each such switch and round. This estimate is too low by two more round trips to the switches. It was not run on hardware.
 
 **Test.** `InteriorVerificationTest.latencyOnAllLinksOfADomainIsFound`.
+
+## A small varying excess, and slow control connections (open)
+
+**Symptom.** With a bound of 50 ms, a flow stays `ok` on a link that takes 54 to 64 ms. So does one on a link of 80 ms, if each control connection takes 20 ms each way.
+
+**Failed attempt.** An audit's floor was at least its third least sample, less 2 ms. Late markers lowered three or four of the 24 samples in two of six audits, so no series was complete.
+The quartile tolerates them, but cannot tell this delay from a busy machine's.
+
+**Not attempted** for slow connections. The samples are lower bounds. Adding half of the pings' round trip assumes a symmetric delay, and would impair healthy routes otherwise.
+
+**Tests.** In `SmallLatencyExcessTest`: `varyingDelayThatAlwaysExceedsTheBoundIsFound` and `slowControlConnectionsHideNoExcess`, which are expected to fail.

@@ -8,8 +8,32 @@
 
 **Fix.** A restored `degraded` for `packet_loss` or `latency_exceeded` lasts until an active path of the flow is impaired again or replaced, or for 60 s more.
 
-**Cost.** A flow that was repaired during the restart stays `degraded` for those 60 s. Only these flows are scanned, twice a second.
+**Cost.** Only these flows are scanned, twice a second.
 
-**Limit.** By reading, a flow still shows `ok` meanwhile if the measurement takes over 60 s, as with many slow routes, or if only its standby is impaired.
+**Limit.** By reading, a flow still shows `ok` meanwhile if the measurement takes over 60 s, as with many slow routes, or if a worse health, such as `unknown`, hid the cause.
 
 **Tests.** In `RestoredHealthTest`: `flowOnASlowBoundaryLinkStaysDegradedUntilItsRepair`, and `latencyThatEndsDuringARestartExpires` for the timeout.
+
+## An impaired standby showed `ok`
+
+**Found by** a model-made tester, on Open vSwitch: a flow with a slow standby was `ok` for 10 to 21 s after the restart.
+
+**Cause.** The fix covered only active paths, and not the cause `standby_failed`.
+
+**Fix.** It covers standbys too.
+
+**Cost.** A standby that is repaired during the restart can show `standby_failed` for up to 60 s, since only probes can rule its loss out.
+
+**Test.** `RestoredHealthTest.flowWithAnImpairedStandbyStaysDegraded`.
+
+## A repaired flow stayed `degraded` for 60 s
+
+**Cause.** Only a new finding, a move or the timeout ended the restored health.
+
+**Fix.** The flow's routes get a complete audit, and after a loss a check. The health ends once these meet the conditions that clear an impairment in a running parent.
+A flow that crosses no boundary link of the group needs only its children's reports.
+
+**Cost.** That audit and check for each such route. In the simulator, a flow of 50 packets a second was `ok` 12 s after the restart of a slow route, and 12 or 32 s after that of a lossy one.
+A slower flow can still need the timeout.
+
+**Test.** `RestoredHealthTest.flowThatIsRepairedDuringARestartIsOkOnceItIsMeasured`, and `flowThatIsNotRepairedStaysDegraded` for the opposite case.

@@ -1,13 +1,17 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.FlowHealth.Cause;
 import io.bulkhead.protocol.FlowHealth.Level;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.EnumSet;
 import java.util.List;
@@ -16,6 +20,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The health that a restarted parent shows. */
 class RestoredHealthTest {
@@ -121,6 +126,69 @@ class RestoredHealthTest {
         fixture.runForMs(70_000);
 
         assertThat(fixture.getRecord(flow).hasHealth()).isFalse();
+    }
+
+    /** Ruling a loss out takes 512 packets, or 10 s, and as many again for each that the reads leave uncertain. */
+    @ParameterizedTest
+    @CsvSource({"LATENCY_EXCEEDED, a-b", "LATENCY_EXCEEDED, a", "PACKET_LOSS, a-b", "PACKET_LOSS, b"})
+    void flowThatIsRepairedDuringARestartIsOkOnceItIsMeasured(Cause cause, String linkName) {
+        ChainFixture fixture = new ChainFixture("200 a b e");
+        FlowSpec flow = fixture.startFlow("a", "e");
+        Wire wire = fixture.getWire(linkName);
+        impairWire(fixture, wire, cause, 0.05);
+        fixture.runForMs(40_000);
+        checkState(fixture.getRecord(flow).getHealth().getCause() == cause);
+
+        // A domain holds its own finding for 60 s after the repair.
+        long outageMs = linkName.contains("-") ? 1_000 : 90_000;
+        killGroup(fixture, Network.PARENT_GROUP, outageMs);
+        fixture.fabric.setExtraLatency(wire, 0);
+        fixture.dropPackets(false, unused -> false);
+        fixture.runForMs(outageMs + (cause == Cause.PACKET_LOSS ? 40_000 : 20_000));
+
+        assertThat(fixture.getRecord(flow).hasHealth()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LATENCY_EXCEEDED, false", "LATENCY_EXCEEDED, true", "PACKET_LOSS, false", "PACKET_LOSS, true"})
+    void flowThatIsNotRepairedStaysDegraded(Cause cause, boolean hasRegions) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, hasRegions ? REGION_IDS : Map.of(), "200 a b d e");
+        FlowSpec flow = fixture.startFlow("a", "e");
+        impairWire(fixture, fixture.getWire("b-d"), cause, 0.05);
+        fixture.runForMs(40_000);
+
+        Set<Level> levels = collectLevelsAcrossRestart(fixture, flow, Network.PARENT_GROUP);
+        fixture.runForMs(70_000);
+
+        assertThat(levels).containsExactly(Level.DEGRADED);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LATENCY_EXCEEDED", "PACKET_LOSS"})
+    void flowWithAnImpairedStandbyStaysDegraded(Cause cause) {
+        ChainFixture fixture = new ChainFixture("200 a b e", "400 a c e");
+        FlowSpec flow = fixture.putFlow(
+                fixture.createFlow("a", "e")
+                        .setSource("host-a1")
+                        .setDestination("host-e0")
+                        .addDiversity(Diversity.LINK),
+                1_000);
+        impairWire(fixture, fixture.getWire("a-c"), cause, 0.3);
+        fixture.measureMsUntil(() -> fixture.getRecord(flow).hasHealth());
+        fixture.measureMsUntil(() -> fixture.getRecord(flow).hasHealth());
+        checkState(fixture.getRecord(flow).getHealth().getCause() == Cause.STANDBY_FAILED);
+
+        Set<Level> levels = collectLevelsAcrossRestart(fixture, flow, Network.PARENT_GROUP);
+        fixture.runForMs(70_000);
+        assertThat(levels).containsExactly(Level.DEGRADED);
+    }
+
+    private static void impairWire(ChainFixture fixture, Wire wire, Cause cause, double lossRate) {
+        if (cause == Cause.PACKET_LOSS) {
+            fixture.dropPackets(false, other -> other.equals(wire) && fixture.scheduler.drawChance(lossRate));
+        } else {
+            fixture.fabric.setExtraLatency(wire, 100 * MS);
+        }
     }
 
     private static FlowSpec putSlowFlow(ChainFixture fixture) {

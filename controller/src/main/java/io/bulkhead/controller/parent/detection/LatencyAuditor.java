@@ -216,7 +216,7 @@ public final class LatencyAuditor {
         if (sample.audit != null) {
             sample.audit.delaysNs.add(Math.max(0, delayNs));
             sample.audit.compensatedDelaysNs.add(delayNs + sample.markerRoundTripNs / 2);
-        } else if (delayNs - TOLERANCE_NS <= getClaimedNs(route) && !isImpaired(route)) {
+        } else if (delayNs - TOLERANCE_NS <= getClaimedNs(route) && !isImpaired(route) && !route.mayBeSlow()) {
             pass.recordFastRoute(route);
             floorsNsByRoute.remove(route);
         } else if (audits.containsKey(route)
@@ -304,7 +304,7 @@ public final class LatencyAuditor {
             if (isFast) {
                 floorsNsByRoute.remove(route);
             }
-            return audit.probeCount >= MAX_PROBE_COUNT || (isFast && !isImpaired);
+            return audit.probeCount >= MAX_PROBE_COUNT || (isFast && !isImpaired && !route.mayBeSlow());
         }
         long measuredNs = quartileNs - SPREAD_MULTIPLE * (audit.getQuartileNs(3) - audit.getQuartileNs(1));
         // Blame needs a wider margin than a move: the latency of a whole path.
@@ -315,6 +315,7 @@ public final class LatencyAuditor {
         if (isImpaired && isDelayMasked(audit, quartileNs, boundNs)) {
             return true;
         }
+        route.setMayBeSlow(route.mayBeSlow() && quartileNs > boundNs);
         long floorNs = audit.getQuartileNs(1) - FLOOR_TOLERANCE_NS;
         long provenNs = Math.max(measuredNs, extendSeries(route, floorNs));
         if (quartileNs <= boundNs && isImpaired) {

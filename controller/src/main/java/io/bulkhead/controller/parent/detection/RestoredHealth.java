@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.detection;
 
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.FlowHealth;
@@ -17,18 +18,21 @@ final class RestoredHealth {
 
     private static final FlowHealth UNVERIFIED = ChildFindings.createHealth(Level.UNKNOWN, Cause.PATH_UNVERIFIED);
 
-    private record Entry(Flow flow, FlowHealth health, List<Path> activePaths) {
+    /** {@code measuredPaths} are those whose impairment may be the cause of {@code health}, or hidden by it. */
+    private record Entry(Flow flow, FlowHealth health, List<Path> measuredPaths) {
         boolean needsMeasurement() {
-            return health.getLevel() == Level.DEGRADED
-                    && (health.getCause() == Cause.PACKET_LOSS || health.getCause() == Cause.LATENCY_EXCEEDED)
-                    && !activePaths.isEmpty()
-                    && activePaths.equals(listActivePaths(flow))
-                    && activePaths.stream().allMatch(path -> path.findImpairment() == null);
+            return measuredPaths.equals(listMeasuredPaths(flow, health))
+                    && measuredPaths.stream().noneMatch(path -> isActive(path) && path.findImpairment() != null)
+                    && measuredPaths.stream()
+                            .anyMatch(path -> path.findImpairment() == null
+                                    && path.route != null
+                                    && (path.route.mayBeSlow() || path.route.mayBeLossy()));
         }
     }
 
     private final UpdateEngine engine;
     private final List<Entry> entries = new ArrayList<>();
+    private final List<Route> markedRoutes = new ArrayList<>();
     private boolean isAwaitingChildren;
     private boolean hasDownFlows;
     private long measurementDeadlineNs;
@@ -39,9 +43,19 @@ final class RestoredHealth {
 
     void addFlow(Flow flow, FlowHealth health) {
         engine.setRestoredHealth(flow, health);
-        entries.add(new Entry(flow, health, listActivePaths(flow)));
+        List<Path> measuredPaths = listMeasuredPaths(flow, health);
+        entries.add(new Entry(flow, health, measuredPaths));
         isAwaitingChildren = true;
         hasDownFlows |= health.getLevel() == Level.DOWN;
+        for (Path path : measuredPaths) {
+            if (path.route != null && path.route.links.length > 0) {
+                // Only the cause latency_exceeded rules a loss out.
+                path.route.setMayBeSlow(true);
+                path.route.setMayBeLossy(
+                        path.route.mayBeLossy() || health.getCause() != Cause.LATENCY_EXCEEDED || !isActive(path));
+                markedRoutes.add(path.route);
+            }
+        }
     }
 
     boolean isAwaitingChildren() {
@@ -63,7 +77,7 @@ final class RestoredHealth {
         releaseMeasuredFlows(nowNs);
     }
 
-    /** No child reports the loss or latency of a whole route, so those last until they are found again, or the flow moves. */
+    /** No child reports the loss or latency of a whole route, so those last until they are found again or ruled out, or the flow moves. */
     void releaseMeasuredFlows(long nowNs) {
         if (isAwaitingChildren) {
             return;
@@ -75,11 +89,28 @@ final class RestoredHealth {
             }
             return isReleased;
         });
+        if (entries.isEmpty()) {
+            for (Route route : markedRoutes) {
+                route.setMayBeSlow(false);
+                route.setMayBeLossy(false);
+            }
+            markedRoutes.clear();
+        }
     }
 
-    private static List<Path> listActivePaths(Flow flow) {
+    private static List<Path> listMeasuredPaths(Flow flow, FlowHealth health) {
+        boolean hasImpairedActivePath =
+                health.getCause() == Cause.PACKET_LOSS || health.getCause() == Cause.LATENCY_EXCEEDED;
+        if (health.getLevel() != Level.DEGRADED
+                || (!hasImpairedActivePath && health.getCause() != Cause.STANDBY_FAILED)) {
+            return List.of();
+        }
         return flow.getDirections().stream()
-                .flatMap(direction -> direction.getPaths().stream().limit(1))
+                .flatMap(direction -> direction.getPaths().stream().skip(hasImpairedActivePath ? 0 : 1))
                 .toList();
+    }
+
+    private static boolean isActive(Path path) {
+        return path.direction.getPaths().indexOf(path) == 0;
     }
 }

@@ -70,6 +70,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     private CounterAnalysis.Batch batch = new CounterAnalysis.Batch();
     private boolean isAnalyzing;
     private boolean isSweepOpen;
+    private boolean hasPolled;
     private int routeCount;
     private long polledNs;
     private long sentinelsPolledNs;
@@ -255,6 +256,10 @@ public final class RouteMonitor implements RouteTable.Listener {
     }
 
     private void pollCounters(long nowNs) {
+        if (!hasPolled) {
+            hasPolled = true;
+            routes.getRoutes().stream().filter(route -> route.mayBeLossy()).forEach(checks::addFormerlyLossyRoute);
+        }
         if (isSweepOpen) {
             isSweepOpen = false;
             batch.sweepIntervalNs += nowNs - sweepEndNs;

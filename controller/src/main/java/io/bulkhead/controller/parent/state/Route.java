@@ -104,6 +104,11 @@ public final class Route {
     @Nullable
     Impairment impairment;
 
+    /** A flow on it was degraded before this controller started, and no measurement has ruled that cause out. */
+    private boolean mayBeSlow;
+
+    private boolean mayBeLossy;
+
     /** A probe has travelled along it. */
     private boolean isVerified;
 
@@ -369,5 +374,21 @@ public final class Route {
 
     public long getLegId(int linkIndex) {
         return key.legIds[linkIndex];
+    }
+
+    public boolean mayBeSlow() {
+        return mayBeSlow;
+    }
+
+    public void setMayBeSlow(boolean mayBeSlow) {
+        this.mayBeSlow = mayBeSlow;
+    }
+
+    public boolean mayBeLossy() {
+        return mayBeLossy;
+    }
+
+    public void setMayBeLossy(boolean mayBeLossy) {
+        this.mayBeLossy = mayBeLossy;
     }
 }
