@@ -67,6 +67,6 @@ mechanism and runs seeds 1 to 1,000.
 
 ## Limits
 
-- A domain on one member's path can claim any shared SRLG [of its contract](bug-false-shared-srlg.md), and so get other members refused.
+- A domain on one member's path can claim shared SRLGs that it does not have, and so get other members refused.
 - A member with an unresponsive end domain delays the others' updates by up to one timeout (3 s) for each attempt.
 - The lab's traffic and judge know neither rule, and neither was measured at scale or run on Open vSwitch.

@@ -63,6 +63,7 @@ Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 - A liar can [interrupt another domain's route](bug-invented-hop-removes-route.md) that its region has really lost. This and smaller ones are under "Known weaknesses" in `docs/security.md`.
 - A working path that its lying source has [denied](denied-paths.md) is removed before its replacement if that takes over 500 ms. On a slow machine that can be over 2 s after the
   release, which is a violation. One of 11 runs of `region-forge`, on a much slower machine, removed 41 paths late and ended with 633 false refusals. It is untraced.
+- A liar's [false shared SRLGs](bug-false-shared-srlg.md) can get other members of a diversity group refused.
 - A liar's interior risks [take the budget of other plans](bug-false-risks-take-budget.md).
 - A flow may not [get around a liar](bug-region-keeps-liar.md) that has several ports of a region which the flow needs. In a sweep of small three-tier networks, 5 of 4,433 flows were still down after 15 s.
 - One domain's hidden latency [makes its whole region suspect](bug-hidden-latency-blames-region.md), which diverts plans, and flows that share a port with a slow route.

@@ -1,7 +1,5 @@
 package io.bulkhead.deployment;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import io.bulkhead.model.Contract;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.network.Contracts;
@@ -12,15 +10,12 @@ import java.util.Objects;
 
 /** The file in which an external domain gives the parent's operator its {@link Contract}. It names no interior element. */
 public record DomainContract(
-        String domain,
-        List<String> linkIds,
-        List<Integer> latencyFloorsUs,
-        List<Long> bandwidthCeilingsKbps,
-        boolean listsSharedSrlgs,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> sharedSrlgs) {
+        String domain, List<String> linkIds, List<Integer> latencyFloorsUs, List<Long> bandwidthCeilingsKbps) {
     public DomainContract {
-        checkIds("link_ids", linkIds);
-        checkIds("shared_srlgs", sharedSrlgs);
+        if (linkIds.stream().anyMatch(Objects::isNull)
+                || !linkIds.equals(linkIds.stream().sorted().distinct().toList())) {
+            throw new IllegalArgumentException("link_ids must be sorted and distinct");
+        }
         checkMatrix("latency_floors_us", latencyFloorsUs, linkIds.size());
         checkMatrix("bandwidth_ceilings_kbps", bandwidthCeilingsKbps, linkIds.size());
     }
@@ -31,9 +26,7 @@ public record DomainContract(
                 inventory.getId(),
                 contract.getLinkIdsList(),
                 contract.getLatencyFloorsUsList(),
-                contract.getBandwidthCeilingsKbpsList(),
-                contract.getListsSharedSrlgs(),
-                contract.getSharedSrlgsList());
+                contract.getBandwidthCeilingsKbpsList());
     }
 
     static DomainContract readFile(Path file, String domain) throws IOException {
@@ -49,16 +42,7 @@ public record DomainContract(
                 .addAllLinkIds(linkIds)
                 .addAllLatencyFloorsUs(latencyFloorsUs)
                 .addAllBandwidthCeilingsKbps(bandwidthCeilingsKbps)
-                .setListsSharedSrlgs(listsSharedSrlgs)
-                .addAllSharedSrlgs(sharedSrlgs)
                 .build();
-    }
-
-    private static void checkIds(String field, List<String> ids) {
-        if (ids.stream().anyMatch(Objects::isNull)
-                || !ids.equals(ids.stream().sorted().distinct().toList())) {
-            throw new IllegalArgumentException(field + " must be sorted and distinct");
-        }
     }
 
     private static void checkMatrix(String field, List<? extends Number> values, long linkCount) {

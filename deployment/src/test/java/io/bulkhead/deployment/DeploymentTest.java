@@ -193,17 +193,6 @@ final class DeploymentTest {
     }
 
     @Test
-    void contractWithoutSharedSrlgsPermitsAll() throws IOException {
-        Path file = Files.writeString(root.resolve("carrier.contract.json"), """
-                {"domain": "carrier", "link_ids": ["l1"], "latency_floors_us": [0], "bandwidth_ceilings_kbps": [5]}
-                """);
-
-        assertThat(Contracts.permitsSrlg(
-                        DomainContract.readFile(file, "carrier").toMessage(), "duct"))
-                .isTrue();
-    }
-
-    @Test
     void rotationInAnExternalDomainLeavesOnlyOutstandingRequests() throws IOException {
         Deployment utility = createUtilityWithoutDomains();
         Deployment north = createExternalNorth(utility);

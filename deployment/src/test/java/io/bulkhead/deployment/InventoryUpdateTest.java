@@ -58,12 +58,7 @@ final class InventoryUpdateTest {
 
         assertThat(update.north.getLinks(1).getSharedSrlgsList()).containsExactly(0);
         assertThat(InventoryDiff.compare(north, update.north)).isEmpty();
-        assertThat(InventoryDiff.compare(parent, update.parent))
-                .map(change -> change + " " + change.isDisruptive())
-                .containsExactly(
-                        "modify domain north (contract) false", "modify boundary link lease (srlgs [] -> [duct]) true");
-        assertThat(update.parent.getDomains(0).getContract().getSharedSrlgsList())
-                .containsExactly("duct");
+        assertThat(InventoryDiff.compare(parent, update.parent)).singleElement().matches(InventoryChange::isDisruptive);
     }
 
     @Test

@@ -6,7 +6,6 @@ import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.Site;
-import io.bulkhead.model.network.Contracts;
 import io.bulkhead.protocol.PathRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -42,9 +41,6 @@ public final class BoundaryTopology {
     private final int[] endpointIndexes;
     private final int[][] lightLatenciesUs;
     private final PortContract[] contracts;
-
-    /** By domain: the shared SRLGs that its contract lacks. */
-    private final BitSet[] uncontractedSrlgs;
 
     /** By directed link. */
     final int[] fromDomains;
@@ -116,21 +112,6 @@ public final class BoundaryTopology {
         Arrays.setAll(lightLatenciesUs, domain -> computeLightLatencies(exits[domain]));
         contracts = new PortContract[domains.length];
         Arrays.setAll(contracts, this::createContract);
-        uncontractedSrlgs = new BitSet[domains.length];
-        Arrays.setAll(uncontractedSrlgs, this::findUncontractedSrlgs);
-    }
-
-    private BitSet findUncontractedSrlgs(int domain) {
-        DomainEntry entry = Objects.requireNonNullElse(domains[domain], DomainEntry.getDefaultInstance());
-        return inventory.getSharedSrlgsList().stream()
-                .filter(srlg -> !Contracts.permitsSrlg(entry.getContract(), srlg.getId()))
-                .mapToInt(SharedSrlg::getNumber)
-                .collect(BitSet::new, BitSet::set, BitSet::or);
-    }
-
-    /** Returns whether the contract of {@code domain} permits {@code srlg}, which must be known. */
-    public boolean permitsSrlg(int domain, int srlg) {
-        return !uncontractedSrlgs[domain].get(srlg);
     }
 
     private PortContract createContract(int domain) {

@@ -1,6 +1,5 @@
 package io.bulkhead.routing;
 
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.UnsignedInts;
 import io.bulkhead.protocol.HeldLeg;
@@ -232,22 +231,6 @@ final class Candidate {
         return legs;
     }
 
-    /** Returns whether a boundary link of {@code path} has {@code srlg}, or one of its {@code legs} within its domain's contract. */
-    private boolean isContracted(int srlg, AbstractPath path, HeldLeg[] legs) {
-        for (int leg = 0; leg < legs.length; leg++) {
-            if (demand.topology().permitsSrlg(path.getDomain(leg), srlg)
-                    && legs[leg].getSharedSrlgsList().contains(srlg)
-                    && !Iterables.contains(
-                            Iterables.limit(
-                                    legs[leg].getUncontractedSrlgsList(),
-                                    demand.topology().getSrlgCount()),
-                            srlg)) {
-                return true;
-            }
-        }
-        return Ints.contains(path.getBoundarySrlgs(), srlg);
-    }
-
     PathRecord createRecord(int pathIndex, boolean isReversed) {
         AbstractPath path = paths.get(pathIndex);
         HeldLeg[] legs = getHeldLegs(pathIndex);
@@ -269,9 +252,6 @@ final class Candidate {
                 .setFirstLegId(isReversed ? first.getReverseId() : first.getId());
         for (int srlg : srlgs) {
             record.addSharedSrlgs(srlg);
-            if (!isContracted(srlg, path, legs)) {
-                record.addUncontractedSrlgs(srlg);
-            }
         }
         if (hasRoute && isReversed) {
             RouteRecord.Builder route =

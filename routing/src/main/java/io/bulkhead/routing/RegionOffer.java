@@ -20,9 +20,7 @@ final class RegionOffer {
             List<HeldLeg.Builder> messages = measureLegs(demand, held.paths.get(side), held.getHeldLegs(side));
             PathRecord path = held.createRecord(side, false);
             // The parent reads the SRLGs of a side's legs only as one set.
-            messages.get(0)
-                    .addAllSharedSrlgs(path.getSharedSrlgsList())
-                    .addAllUncontractedSrlgs(path.getUncontractedSrlgsList());
+            messages.get(0).addAllSharedSrlgs(path.getSharedSrlgsList());
             nameLegs(demand.topology(), path, messages, legs, HeldLeg.Builder::setId, HeldLeg.Builder::setPrefixId);
             messages.get(0).setPrefixLatencyUs(getPrefixLatencyUs(messages.get(0), path));
             if (demand.spec().getBidirectional()) {

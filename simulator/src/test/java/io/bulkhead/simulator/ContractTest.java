@@ -11,13 +11,10 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
-import io.bulkhead.protocol.Report;
-import io.bulkhead.simulator.runtime.Conditions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -58,58 +55,6 @@ class ContractTest {
 
         assertThat(fixture.isRoutedThrough(FLOW, "b")).isTrue();
         assertThat(fixture.getRecord(FLOW).getPaths(0).getLatencyUs()).isEqualTo(1_700);
-    }
-
-    /** The contract of x may be out of date, so the member that crosses x must not stay beside one in the duct. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void memberWithAnUncontractedSrlgGivesWay(boolean hasRegions) {
-        ChainFixture fixture = new ChainFixture(
-                Conditions.FAST,
-                hasRegions ? Map.of("a", "ra", "x", "rm", "c", "rm", "f", "rm", "d", "rd", "e", "re") : Map.of(),
-                "200 a x e",
-                "200 a c",
-                "200/1000000/duct c f",
-                "200 f e",
-                "900 a d e");
-        claimDuct(fixture, "x");
-        FlowSpec first = fixture.putFlow(createMember(fixture), 1_000);
-        assertThat(fixture.isRoutedThrough(first, "x")).isTrue();
-
-        FlowSpec second = fixture.putFlow(createMember(fixture).addExcludeDomains("d"), 5_000);
-
-        assertThat(fixture.isRoutedThrough(second, "c")).isTrue();
-        assertThat(fixture.isRoutedThrough(first, "d")).isTrue();
-    }
-
-    @Test
-    void membersWithTheSameUncontractedSrlgSettleApart() {
-        ChainFixture fixture = new ChainFixture("200 a x e", "300 a y e", "900 a d e", "200/1000000/duct c f");
-        claimDuct(fixture, "x");
-        claimDuct(fixture, "y");
-        FlowSpec first = fixture.putFlow(createMember(fixture), 1_000);
-
-        FlowSpec second = fixture.putFlow(createMember(fixture), 5_000);
-
-        assertThat(fixture.isRoutedThrough(first, "x")).isTrue();
-        assertThat(fixture.isRoutedThrough(second, "d")).isTrue();
-    }
-
-    private static void claimDuct(ChainFixture fixture, String domain) {
-        fixture.liar.getScript(domain).reportFilter = report -> {
-            Report.Builder forged = report.toBuilder();
-            forged.getRepliesBuilderList()
-                    .forEach(reply ->
-                            reply.getAnswerBuilder().getLegsBuilderList().forEach(leg -> leg.addSharedSrlgs(0)));
-            return forged.build();
-        };
-    }
-
-    private static FlowSpec.Builder createMember(ChainFixture fixture) {
-        return fixture.createFlow("a", "e")
-                .setSource(NetworkBuilder.getEndpointId("a", 1))
-                .setDestination(NetworkBuilder.getEndpointId("e", 0))
-                .setDiversityGroup("group");
     }
 
     @ParameterizedTest

@@ -12,7 +12,6 @@ import io.bulkhead.model.NextNumbers;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.SwitchEntry;
-import io.bulkhead.model.network.Contracts;
 import io.bulkhead.model.network.Inventories;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -189,11 +188,6 @@ public final class InventoryNumbers {
         for (SharedSrlg srlg : previous.getSharedSrlgsList()) {
             if (ids.add(srlg.getId())) {
                 extended.addSharedSrlgs(srlg.toBuilder().setNumber(extended.getSharedSrlgsCount()));
-                // The contracts of the split took it for a private SRLG.
-                extended.getDomainsBuilderList().stream()
-                        .filter(DomainEntry.Builder::hasContract)
-                        .forEach(domain -> domain.setContract(
-                                Contracts.addSharedSrlgs(domain.getContract(), Stream.of(srlg.getId()))));
             }
         }
         return extended.build();

@@ -7,17 +7,12 @@ import io.bulkhead.model.DomainInventoryOrBuilder;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.ParentInventory;
-import io.bulkhead.model.SharedSrlg;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
-/** Computes and reads the latency floors and bandwidth ceilings between a child's ports, and its shared SRLGs. */
+/** Computes and reads the latency floors and bandwidth ceilings between a child's ports. */
 public final class Contracts {
     /** No flow asks for more. */
     static final long UNLIMITED_KBPS = FlowSpecs.MAX_BANDWIDTH_KBPS;
@@ -30,43 +25,15 @@ public final class Contracts {
         for (InteriorLink link : domain.getLinksList()) {
             graph.addEdge(link.getSwitchA(), link.getSwitchB(), link.getLatencyUs(), link.getCapacityKbps());
         }
-        Stream<Integer> srlgs = domain.getLinksList().stream().flatMap(link -> link.getSharedSrlgsList().stream());
-        return addSharedSrlgs(
-                graph.computeContract().toBuilder().setListsSharedSrlgs(true).build(),
-                listSrlgIds(domain.getSharedSrlgsList(), srlgs));
-    }
-
-    private static Stream<String> listSrlgIds(List<SharedSrlg> srlgs, Stream<Integer> numbers) {
-        Set<Integer> selected = numbers.collect(Collectors.toSet());
-        return srlgs.stream()
-                .filter(srlg -> selected.contains(srlg.getNumber()))
-                .map(SharedSrlg::getId);
-    }
-
-    /** Returns {@code contract} with {@code ids} among its shared SRLGs, unless it permits all. */
-    public static Contract addSharedSrlgs(Contract contract, Stream<String> ids) {
-        return !contract.getListsSharedSrlgs()
-                ? contract
-                : contract.toBuilder()
-                        .clearSharedSrlgs()
-                        .addAllSharedSrlgs(Stream.concat(contract.getSharedSrlgsList().stream(), ids)
-                                .distinct()
-                                .sorted()
-                                .toList())
-                        .build();
-    }
-
-    public static boolean permitsSrlg(Contract contract, String srlgId) {
-        return !contract.getListsSharedSrlgs() || Collections.binarySearch(contract.getSharedSrlgsList(), srlgId) >= 0;
+        return graph.computeContract();
     }
 
     /** Joins the contracts of {@code members} by the links between them. Each end of a link is a node. */
-    static Contract computeRegionContract(List<DomainEntry> members, ParentInventory flat) {
+    static Contract computeRegionContract(List<DomainEntry> members, List<BoundaryLink> links) {
         Map<Integer, Map<String, Integer>> portsByMember = new HashMap<>();
         members.forEach(member -> portsByMember.put(member.getNumber(), new HashMap<>()));
         ContractGraph graph = new ContractGraph();
-        List<Integer> linkSrlgs = new ArrayList<>();
-        for (BoundaryLink link : flat.getBoundaryLinksList()) {
+        for (BoundaryLink link : links) {
             Map<String, Integer> portsOfA = portsByMember.get(link.getDomainA());
             Map<String, Integer> portsOfB = portsByMember.get(link.getDomainB());
             int nodeA = 2 * link.getNumber();
@@ -78,7 +45,6 @@ public final class Contracts {
             }
             if (portsOfA != null && portsOfB != null) {
                 graph.addEdge(nodeA, nodeA + 1, link.getLatencyUs(), link.getCapacityKbps());
-                linkSrlgs.addAll(link.getSharedSrlgsList());
             } else if (portsOfA != null || portsOfB != null) {
                 graph.addPort(link.getId(), portsOfA != null ? nodeA : nodeA + 1);
             }
@@ -89,14 +55,7 @@ public final class Contracts {
             ports.forEach((entryId, entry) -> ports.forEach((exitId, exit) -> graph.addEdge(
                     entry, exit, getFloorUs(contract, entryId, exitId), getCeilingKbps(contract, entryId, exitId))));
         }
-        return addSharedSrlgs(
-                graph.computeContract().toBuilder()
-                        .setListsSharedSrlgs(members.stream()
-                                .allMatch(member -> member.getContract().getListsSharedSrlgs()))
-                        .build(),
-                Stream.concat(
-                        listSrlgIds(flat.getSharedSrlgsList(), linkSrlgs.stream()),
-                        members.stream().flatMap(member -> member.getContract().getSharedSrlgsList().stream())));
+        return graph.computeContract();
     }
 
     public static int getFloorUs(Contract contract, String entryLinkId, String exitLinkId) {

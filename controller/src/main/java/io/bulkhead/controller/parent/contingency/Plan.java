@@ -111,9 +111,7 @@ final class Plan {
             if (member != entry.flow) {
                 listPathsAfterFailure(member)
                         .forEach(path -> groupPaths.add(new RelatedPaths.GroupPath(
-                                member.source.getDomain(),
-                                member.source.getNumber(),
-                                Objects.requireNonNull(group).getAvoidedRecord(entry.flow, path))));
+                                member.source.getDomain(), member.source.getNumber(), path)));
             }
         }
         return new RelatedPaths(reversed == null ? List.of() : List.of(reversed.getRecord()), groupPaths);

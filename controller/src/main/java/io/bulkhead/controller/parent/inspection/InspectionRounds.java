@@ -1,7 +1,6 @@
 package io.bulkhead.controller.parent.inspection;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.UnsignedInts;
@@ -145,7 +144,6 @@ final class InspectionRounds {
     private LegProperties joinLegs(Round round, InspectedPart part) {
         LegProperties.Builder joined = LegProperties.newBuilder().setIsInvalid(part.sharesBoundaryLink());
         IntSet srlgs = new IntAVLTreeSet();
-        IntSet contractedSrlgs = new IntAVLTreeSet();
         long latencyUs = 0;
         for (PathPart.Visit visit : part.listVisits(topology)) {
             LegProperties leg =
@@ -160,15 +158,7 @@ final class InspectionRounds {
                     .limit(MAX_SRLGS_PER_LEG)
                     .mapToInt(Integer::intValue)
                     .filter(topology::hasSrlg)
-                    .forEach(srlg -> {
-                        srlgs.add(srlg);
-                        if (topology.permitsSrlg(visit.domain(), srlg)
-                                && leg.getUncontractedSrlgsList().stream()
-                                        .limit(MAX_SRLGS_PER_LEG)
-                                        .noneMatch(other -> other == srlg)) {
-                            contractedSrlgs.add(srlg);
-                        }
-                    });
+                    .forEach(srlgs::add);
             for (Bottleneck bottleneck : Iterables.limit(leg.getBottlenecksList(), MAX_BOTTLENECKS_PER_LEG)) {
                 joined.addBottlenecks(
                         createBottleneck(visit.domain(), bottleneck.getId(), bottleneck.getAvailableKbps()));
@@ -177,7 +167,6 @@ final class InspectionRounds {
             if (link != PathPart.NO_LINK && !topology.isOuterLink(link >> 1)) {
                 latencyUs += topology.getLatencyUs(link);
                 srlgs.addAll(topology.getLink(link >> 1).getSharedSrlgsList());
-                contractedSrlgs.addAll(topology.getLink(link >> 1).getSharedSrlgsList());
                 // A group that has lost state may count both a flow's logged path and its retained hops.
                 if (!parent.counters().isRecovering()
                         && parent.ledger().getReservedKbps(link) > topology.getCapacityKbps(link)) {
@@ -188,7 +177,6 @@ final class InspectionRounds {
         }
         return joined.setLatencyUs(Ints.saturatedCast(latencyUs))
                 .addAllSharedSrlgs(srlgs)
-                .addAllUncontractedSrlgs(Sets.difference(srlgs, contractedSrlgs))
                 .build();
     }
 

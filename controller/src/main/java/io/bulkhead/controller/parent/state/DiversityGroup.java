@@ -1,7 +1,6 @@
 package io.bulkhead.controller.parent.state;
 
 import io.bulkhead.model.FlowSpecs;
-import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.RelatedPaths.GroupPath;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Flows that are kept disjoint from each other. A member's search avoids every path that the others
- * have or are about to get. So no member has to move for another, unless a domain on its path has named an SRLG that its contract lacks.
+ * have or are about to get. So no member ever has to move for another.
  */
 public final class DiversityGroup {
     static final int MAX_MEMBER_COUNT = FlowSpecs.MAX_GROUP_MEMBER_COUNT;
@@ -21,9 +20,6 @@ public final class DiversityGroup {
 
     /** The paths that searches were told to avoid. */
     private final Set<Path> avoidedPaths = new ObjectLinkedOpenHashSet<>();
-
-    /** The members that have had such a conflict. They avoid uncontracted SRLGs too, so that two do not displace each other in turn. */
-    private final Set<Flow> displacedMembers = new ObjectLinkedOpenHashSet<>();
 
     DiversityGroup(String name) {
         this.name = name;
@@ -45,42 +41,8 @@ public final class DiversityGroup {
         avoidedPaths.addAll(paths);
         return paths.stream()
                 .map(path -> new GroupPath(
-                        path.direction.source.getDomain(),
-                        path.direction.source.getNumber(),
-                        getAvoidedRecord(flow, path.getRecord())))
+                        path.direction.source.getDomain(), path.direction.source.getNumber(), path.getRecord()))
                 .toList();
-    }
-
-    /** Returns another member's {@code path} with only the SRLGs that {@code flow} must avoid. */
-    public PathRecord getAvoidedRecord(@Nullable Flow flow, PathRecord path) {
-        return path.getUncontractedSrlgsCount() == 0 || displacedMembers.contains(flow)
-                ? path
-                : path.toBuilder()
-                        .clearSharedSrlgs()
-                        .addAllSharedSrlgs(path.getSharedSrlgsList().stream()
-                                .filter(srlg -> !path.getUncontractedSrlgsList().contains(srlg))
-                                .toList())
-                        .build();
-    }
-
-    /** Returns the live paths with an uncontracted SRLG that another member has too. Of two such paths it returns the newer. */
-    public List<Path> takeConflictingPaths() {
-        List<Path> paths = collectPaths();
-        paths.removeIf(path -> path.getState() != PathState.LIVE || path.getValidity() != Validity.VALID);
-        List<Path> conflicting = paths.stream()
-                .filter(path -> path.getRecord().getUncontractedSrlgsList().stream()
-                        .anyMatch(srlg -> paths.stream().anyMatch(other -> hasPrecedence(other, path, srlg))))
-                .toList();
-        displacedMembers.retainAll(members);
-        conflicting.forEach(path -> displacedMembers.add(path.flow));
-        return conflicting;
-    }
-
-    private static boolean hasPrecedence(Path other, Path path, int srlg) {
-        return other.flow != path.flow
-                && other.getRecord().getSharedSrlgsList().contains(srlg)
-                && (other.version < path.version
-                        || !other.getRecord().getUncontractedSrlgsList().contains(srlg));
     }
 
     /** Returns whether a path that a search had to avoid has left the group since the last call. */

@@ -40,9 +40,6 @@ public final class PathValidator {
         }
         SortedSet<Integer> allSrlgs = new TreeSet<>(sharedSrlgs);
         allSrlgs.addAll(record.getSharedSrlgsList());
-        SortedSet<Integer> uncontractedSrlgs = new TreeSet<>(actual.getUncontractedSrlgsList());
-        uncontractedSrlgs.removeAll(record.getSharedSrlgsList());
-        uncontractedSrlgs.addAll(record.getUncontractedSrlgsList());
         context.paths.correctRecord(
                 path,
                 record.toBuilder()
@@ -50,12 +47,9 @@ public final class PathValidator {
                         .setFirstLegLatencyUs(Math.max(actual.getFirstLegLatencyUs(), record.getFirstLegLatencyUs()))
                         .clearSharedSrlgs()
                         .addAllSharedSrlgs(allSrlgs)
-                        .clearUncontractedSrlgs()
-                        .addAllUncontractedSrlgs(uncontractedSrlgs)
                         .build());
         context.log.publishFlow(path.flow);
         checkPaths(path.direction);
-        checkGroup(path.flow);
     }
 
     /** An update in progress relies on the earlier properties of its survivor, so the check is repeated after it. */
@@ -64,13 +58,6 @@ public final class PathValidator {
                 direction.isAwaitingIngress() || FlowTask.of(direction.owner).update != null;
         for (Path violating : FlowRules.findViolatingPaths(direction)) {
             invalidatePath(violating, Validity.NONCOMPLIANT);
-        }
-    }
-
-    /** Other members do not avoid an uncontracted SRLG. Its domain may be honest, so the path that has it gives way. */
-    void checkGroup(Flow flow) {
-        if (flow.getGroup() != null) {
-            flow.getGroup().takeConflictingPaths().forEach(this::rejectPath);
         }
     }
 

@@ -128,7 +128,6 @@ final class Retirer {
         if (FlowTask.of(direction).needsPathCheck) {
             validator.checkPaths(direction);
         }
-        validator.checkGroup(flow);
         if (direction.isDelegated() && !direction.isAwaitingIngress()) {
             // A domain that keeps a version which the parent has given up sees no need to route the flow.
             boolean isRefused = status.hasRefusal() || unknownKind == UnknownPaths.Kind.INTERIOR;
