@@ -37,3 +37,34 @@ Another model that wrote none of the changes read those of the checkers again.
 | The simulator's pending deletes | The ingress of any past revision excused one. | Only that of the last installed revision, or a later one, does. |
 | The rate of a flood | The earlier limit was back for one of four cases. | The expected-to-fail test has all of them. |
 | A hop's burst | It grew from 17, 257 and 474 kbit to 60, 607 and 2,471, so that [conforming flows](bug-conforming-flows-lose-packets.md) lose nothing. A neighbour can use it to delay its class. | An open breach of containment: `QueueAndMeterTest.burstOfANeighbourIsShort` has the earlier limits, and is expected to fail. |
+
+## A third review
+
+A model-made review of a8659207 to 6ecb48e6, by a model that wrote none of the changes. No test or checker was loosened to hide a fault.
+
+| Check | Verdict |
+| --- | --- |
+| `SynchronizationTest`, the case `300, false` | It required the 3 s timeout that the README listed as a bug, so it had to go. Its replacement did not check when the switch becomes unavailable; now it does, for 300 and 3,000 changes. No longer tolerated: a switch with a backlog that applies fewer than 250 changes a second. |
+| `RefusalCheck` | Stricter. It now also reports a pinned flow's new revision, and one that never had a standby. |
+| `OvsQueuesIT`, `HostPrograms` | As strict. Only the order of the set-up and the reading of a file changed. |
+| `MutationTest`, `RestoredParentTest` | Stricter: the added latency is gone, and the omitted case runs. |
+| The formerly pinned tests | The same limits, timing and seeds. The network of `regionReusesCapacityOfFailedRouteWhileTopGroupIsDown` has one more domain, which its flows do not use. |
+| The other tests | They follow a new signature, or have more cases. |
+
+**The 14 tests pinned since e6f439c7** were run without the annotation. Each failed in its final assertion. Six lacked a check of their set-up or a control, and have one now. Two rows were wrong:
+
+- An absent domain delayed an update through its region's new leader by 1,285 ms, not by "up to 1 s".
+- A small excess of latency is missed also if it is constant. With a bound of 50 ms, links of 52 to 57 ms stayed `ok` for 45 s, and one of 59 ms was found. `smallConstantExcessIsFound` pins that.
+
+**Promises that are weaker since e6f439c7.** The first four came with a fix or closed a report. They are left for the maintainers to decide.
+
+| Promise | Change |
+| --- | --- |
+| Deleted flows are kept for the latest 100,000 deletes. | Only as many as a lower flow limit: [the heap](bug-deleted-flows-exhaust-heap.md). |
+| A leader omits steps for up to 60 ms. | Up to 2 s: [the overloaded parent](bug-overloaded-parent-stalls.md). The limits of a lying leader in `docs/security.md` and `docs/agreement.md` do not give that figure. |
+| A plan covers diverse flows. | Not those that [give up their surviving path](bug-plan-moves-survivor.md), nor up to 1,024 entries [behind a more urgent flow](bug-plan-overtakes-urgent-flow.md). |
+| `no_path` means that no path joins the endpoints. | It includes [an unresponsive switch](bug-hung-switch-refused-as-no-path.md). Only the text changed; `docs/routing.md` already said "no usable path". |
+| A full link never blocks the move of a flow that has a reservation on it. | `docs/domain-controller.md` now states the exception for stale paths. It remains a pinned bug. |
+
+**Open limits that had no row** in the README now have one. They come from reading the journal, were not reproduced, and have no test yet.
+The bound of [32 searches](bug-full-label-table-refusal.md) got none, since no network is known to exceed it.

@@ -312,15 +312,19 @@ class SynchronizationTest {
         assertThat(confirmations).containsExactly("segments");
     }
 
-    @Test
-    void hungSwitchWithABacklogStopsDelayingFlushes() {
+    @ParameterizedTest
+    @ValueSource(ints = {300, 3_000})
+    void hungSwitchWithABacklogStopsDelayingFlushes(int changeCount) {
         DataPlane dataPlane = replica.startTerm(1);
         replica.connections.get(1).pause();
-        IntStream.range(0, 3_000).forEach(index -> dataPlane.putSegment(1, 100 + index, NO_LABEL, 1));
+        IntStream.range(0, changeCount).forEach(index -> dataPlane.putSegment(1, 100 + index, NO_LABEL, 1));
         flush(dataPlane, "segments");
 
-        replica.advanceTime(1500);
+        replica.advanceTime(1000);
+        assertThat(replica.unavailableReasons).isEmpty();
+        replica.advanceTime(500);
 
+        assertThat(replica.unavailableReasons).containsOnlyKeys(1);
         assertThat(confirmations).containsExactly("segments");
     }
 

@@ -102,9 +102,9 @@ class BystanderTest {
 
     @Test
     void hiddenLatencyOfOneDomainDivertsNoFlowFromItsRegion() {
-        checkState(routesThroughRegion(0));
+        checkState(routesThroughRegion(0, false));
 
-        assertThat(routesThroughRegion(100)).isTrue();
+        assertThat(routesThroughRegion(100, false)).isTrue();
     }
 
     @Test
@@ -127,18 +127,16 @@ class BystanderTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void hiddenLatencyOfOneDomainDivertsNoFlowThatSharesAPortWithASlowRoute() {
-        ChainFixture fixture = createFixtureWithTransitFlows();
-        fixture.startFlow("b", "e");
-        hideLatency(fixture, 100);
+        checkState(routesThroughRegion(0, true));
 
-        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
-
-        checkState(fixture.isForwarding(bystander));
-        assertThat(fixture.isRoutedThrough(bystander, "h")).isTrue();
+        assertThat(routesThroughRegion(100, true)).isTrue();
     }
 
-    private static boolean routesThroughRegion(long hiddenLatencyMs) {
+    private static boolean routesThroughRegion(long hiddenLatencyMs, boolean sharesPort) {
         ChainFixture fixture = createFixtureWithTransitFlows();
+        if (sharesPort) {
+            fixture.startFlow("b", "e");
+        }
         hideLatency(fixture, hiddenLatencyMs);
         FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
         checkState(fixture.isForwarding(bystander));

@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
@@ -117,6 +118,7 @@ class PlanPriorityTest {
         for (int step = 0; step < 1_000 && !isInstalled(flow); step++) {
             fixture.simulation.scheduler().runFor(MILLISECOND_NS);
         }
+        checkState(isInstalled(flow));
         fixture.simulation.scheduler().runFor(delayMs * MILLISECOND_NS);
         return List.of(flow);
     }

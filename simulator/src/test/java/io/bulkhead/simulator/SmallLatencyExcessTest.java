@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.FlowHealth.Cause;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A boundary link's delay is small compared with the variation of its samples. The flow's bound is 50 ms. */
@@ -30,6 +32,21 @@ class SmallLatencyExcessTest {
             fixture.runForMs(1_000);
             assertThat(getCause()).isEqualTo(Cause.NONE);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {59, 80})
+    void constantDelayWithFastControlConnectionsIsFound(long delayMs) {
+        fixture.fabric.setExtraLatency(fixture.getWire("a-b"), delayMs * MS);
+        fixture.runForMs(45_000);
+
+        assertThat(getCause()).isEqualTo(Cause.LATENCY_EXCEEDED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void smallConstantExcessIsFound() {
+        constantDelayWithFastControlConnectionsIsFound(57);
     }
 
     /** An overloaded controller reads the replies to its pings late, which lowers each sample. */

@@ -67,6 +67,16 @@ class StalePathTest {
     }
 
     @Test
+    void flowThatFillsOverHalfOfTheExitCanBeModifiedAfterTheEndOfTheStalePath() {
+        ContainmentFixture fixture = failPathOfDisconnectedSwitch(false);
+        checkState(putFlow(fixture, 2, 6_000) == FlowState.INSTALLED);
+        fixture.simulation.fabric().getDomainSwitches("a").get(0).getHost().setIsolated(false);
+        fixture.runForMs(3_000);
+
+        assertThat(putFlow(fixture, 2, 7_000)).isEqualTo(FlowState.INSTALLED);
+    }
+
+    @Test
     void flowMovesOverAFullLinkThatNoStalePathCrosses() {
         ContainmentFixture fixture = failPathOfDisconnectedSwitch(false);
         FlowSpec flow = createFlow(2, NARROW_KBPS).toBuilder()

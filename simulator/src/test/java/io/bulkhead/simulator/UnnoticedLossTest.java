@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -151,6 +152,7 @@ class UnnoticedLossTest {
     void laterLocalFlowStaysWhenEveryGroupHasOldDisks() {
         fixture.cluster.getGroups().forEach(Group::saveBackup);
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "a"), 2_000);
+        checkState(fixture.isForwarding(flow));
 
         fixture.cluster.getGroups().forEach(group -> group.loseDisks(true, SECOND_NS));
         fixture.runForMs(15_000);
