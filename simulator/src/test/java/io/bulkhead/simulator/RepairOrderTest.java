@@ -158,6 +158,30 @@ class RepairOrderTest {
         assertThat(cutAndListInstalled(3)).containsExactly(2);
     }
 
+    /** The parent's flow exceeds its latency bound on the detour, but fits there beside the narrow flow. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void narrowRepairTakesNoCapacityOfAMoreUrgentOneThatWaits(boolean isRegion) {
+        if (isRegion) {
+            startRegionNetwork(DETOUR_KBPS);
+        } else {
+            startDetourNetwork();
+        }
+        String destination = isRegion ? "b0" : "a1";
+        TestNetworks.installFlow(
+                simulation,
+                TestNetworks.createFlow(1, 3_000).toBuilder()
+                        .setSource(getEndpointId("a", 0))
+                        .setDestination(getEndpointId("e", 0))
+                        .setMaxLatencyUs(250)
+                        .setPriority(7)
+                        .build());
+        installFlow(2, "a0", destination, 8_500, 5);
+        installFlow(3, "a0", destination, 2_000, 0);
+
+        assertThat(cutAndListInstalled(3)).containsExactly(2);
+    }
+
     @Test
     void repairOfARegionResumesIfTheTopGroupDoesNotAsk() {
         startRegionNetwork(DETOUR_KBPS);

@@ -110,9 +110,10 @@ final class LocalRouter {
         }
     }
 
-    /** Returns whether {@code legs} might take the capacity that a more urgent repair of the parent needs. */
+    /** Returns whether {@code legs} might take the capacity that a more urgent repair needs: the parent's, or one that waits for it. */
     private boolean mustYield(IngressFlow flow, List<Leg> legs) {
-        long urgentKbps = displacedTraffic.sumMoreUrgent(RoutingQueue.computeRank(flow));
+        int rank = RoutingQueue.computeRank(flow);
+        long urgentKbps = displacedTraffic.sumMoreUrgent(rank) + queue.sumMoreUrgentYieldingKbps(rank);
         long neededKbps = urgentKbps + flow.getSpec().getBandwidthKbps();
         return urgentKbps > 0
                 && !legs.stream().allMatch(leg -> interior.hasCapacity(leg, neededKbps, flow.getReservations()));

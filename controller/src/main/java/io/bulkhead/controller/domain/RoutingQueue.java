@@ -4,6 +4,7 @@ import io.bulkhead.routing.RepairRanks;
 import io.bulkhead.routing.Shortage;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -24,6 +25,9 @@ final class RoutingQueue {
 
     /** By rank: the repairs that wait for more urgent ones of the parent. */
     private final NavigableMap<Integer, Set<IngressFlow>> yieldingFlows = new TreeMap<>();
+
+    /** By rank: the bandwidth of the flows that were added to {@link #yieldingFlows} since that rank last resumed. */
+    private final long[] yieldingKbps = new long[RepairRanks.COUNT];
 
     private int queuedCount;
 
@@ -68,12 +72,18 @@ final class RoutingQueue {
         yieldingFlows
                 .computeIfAbsent(computeRank(flow), unused -> new ObjectLinkedOpenHashSet<>())
                 .add(flow);
+        yieldingKbps[computeRank(flow)] += flow.getSpec().getBandwidthKbps();
+    }
+
+    long sumMoreUrgentYieldingKbps(int rank) {
+        return Arrays.stream(yieldingKbps, 0, rank).sum();
     }
 
     /** Queues the yielding flows, from the lowest rank up while {@code isDue} accepts it. Returns whether there were any. */
     boolean resumeYieldingFlows(IntPredicate isDue) {
         boolean hasResumed = false;
         while (!yieldingFlows.isEmpty() && isDue.test(yieldingFlows.firstKey())) {
+            yieldingKbps[yieldingFlows.firstKey()] = 0;
             yieldingFlows.pollFirstEntry().getValue().forEach(this::reviewFlow);
             hasResumed = true;
         }

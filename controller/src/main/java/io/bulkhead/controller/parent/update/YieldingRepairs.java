@@ -7,6 +7,7 @@ import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.routing.RepairRanks;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,6 +17,9 @@ public final class YieldingRepairs implements RouteTable.Listener {
     private final ParentContext parent;
     private final DisplacedTraffic displacedTraffic = new DisplacedTraffic();
     private final NavigableMap<Integer, List<Runnable>> resumersByRank = new TreeMap<>();
+
+    /** By rank: the bandwidth of the waiting updates, for which the less urgent ones must leave capacity too. */
+    private final long[] waitingKbps = new long[RepairRanks.COUNT];
 
     YieldingRepairs(ParentContext parent) {
         this.parent = parent;
@@ -41,11 +45,13 @@ public final class YieldingRepairs implements RouteTable.Listener {
             return false;
         }
         int rank = update.repairRank.getAsInt();
-        long urgentKbps = displacedTraffic.sumMoreUrgent(rank);
+        long urgentKbps = displacedTraffic.sumMoreUrgent(rank)
+                + Arrays.stream(waitingKbps, 0, rank).sum();
         update.hasYielded =
                 urgentKbps > 0 && !parent.ledger().canAdmit(update.flow, links, urgentKbps + update.bandwidthKbps);
         if (update.hasYielded) {
             resumersByRank.computeIfAbsent(rank, unused -> new ArrayList<>()).add(resumer);
+            waitingKbps[rank] += update.bandwidthKbps;
         }
         return update.hasYielded;
     }
@@ -63,6 +69,7 @@ public final class YieldingRepairs implements RouteTable.Listener {
             displacedTraffic.clearMoreUrgent(RepairRanks.COUNT);
         }
         while (!resumersByRank.isEmpty() && displacedTraffic.sumMoreUrgent(resumersByRank.firstKey()) == 0) {
+            waitingKbps[resumersByRank.firstKey()] = 0;
             resumersByRank.pollFirstEntry().getValue().forEach(Runnable::run);
         }
     }
