@@ -135,10 +135,9 @@ public final class DomainController implements Controller {
         boolean hasUntestedConditions = !plans.isActivationExpected(nowNs) && context.conditions.testConditions(nowNs);
         context.neighbours.sendDueFrames(nowNs);
         parent.sendReport(nowNs, hasCommands);
-        // With a session, the parent tells the sources.
-        if (!parent.isSessionOpen() && nowNs - notifiedAtNs >= NOTIFICATION_INTERVAL_NS) {
+        if (nowNs - notifiedAtNs >= NOTIFICATION_INTERVAL_NS) {
             notifiedAtNs = nowNs;
-            context.routes.repeatNotifications();
+            context.routes.repeatNotifications(parent.isSessionOpen(), nowNs);
         }
         if (plans.isActivationExpected(nowNs) && !context.pipeline.isExpedited()) {
             return plans.activator.encodeEntries() || hasCommands || context.routes.hasNewFailure();

@@ -96,6 +96,8 @@ final class ParentClient implements Uplink.Child {
         for (int index = 0; index < commands.getFailedRoutesCount(); index++) {
             context.routes.acceptParentClaim(commands.getFailedRoutes(index), nowNs);
         }
+        commands.getUpstreamNoticesList()
+                .forEach(notice -> context.neighbours.notifyUpstream(notice.getEntryPort(), notice.getRouteLabel()));
     }
 
     void markNetworkChanged(boolean isImproved) {

@@ -30,6 +30,7 @@ final class RouteTable {
         private final IntSet exitPorts = new IntArraySet();
         private int referenceCount;
         private boolean isFailed;
+        private long failedAtNs;
 
         /** Its only known fault is a loss of signal on a hop in this domain. */
         private boolean isRepairable;
@@ -51,6 +52,8 @@ final class RouteTable {
 
     /** Each notice is sent three times within this interval. */
     private static final long MIN_RELAY_INTERVAL_NS = 100_000_000;
+
+    private static final long PARENT_REMOVAL_TIMEOUT_NS = 1_000_000_000;
 
     private final Neighbours neighbours;
     private final ReportBuffer reports;
@@ -135,10 +138,13 @@ final class RouteTable {
         }
     }
 
-    /** Tells the upstream neighbours of every failed route again. One that had no leader has missed the news. */
-    void repeatNotifications() {
+    /**
+     * Tells the upstream neighbours of the failed routes again. One that had no leader has missed the news. If {@code
+     * hasSession}, the parent first gets {@link #PARENT_REMOVAL_TIMEOUT_NS} to tell the source and to remove the route.
+     */
+    void repeatNotifications(boolean hasSession, long nowNs) {
         for (Route route : routes.values()) {
-            if (route.isFailed) {
+            if (route.isFailed && (!hasSession || nowNs - route.failedAtNs > PARENT_REMOVAL_TIMEOUT_NS)) {
                 notifyUpstream(route);
             }
         }
@@ -173,6 +179,7 @@ final class RouteTable {
         }
         if (route != null && !route.isFailed) {
             route.isFailed = true;
+            route.failedAtNs = nowNs;
             newFailures.add(route);
             failureCount++;
         }

@@ -288,6 +288,7 @@ public final class ParentController implements Controller {
         childSessions.checkLags(context.deadlines(), nowNs);
         context.trust().refresh(nowNs);
         engine.checkTimeouts(nowNs);
+        engine.failures.notices.repeatNotices(nowNs);
         contingencies.checkTimeouts(nowNs);
         findings.applyFindings(nowNs);
         operations.runTick(childSessions.isWarmingUp(nowNs), nowNs);

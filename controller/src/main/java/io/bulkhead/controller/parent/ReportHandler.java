@@ -96,6 +96,8 @@ public final class ReportHandler {
             network.onAdvertisement(child, report.getCosts(), nowNs);
         }
         handleFailedRoutes(child, report, isCurrent, nowNs);
+        report.getUpstreamNoticesList()
+                .forEach(notice -> engine.failures.notices.relayChildNotice(child, notice, nowNs));
         // Each label costs time in proportion to its route's paths.
         report.getUnconfirmedRoutesList().stream()
                 .distinct()

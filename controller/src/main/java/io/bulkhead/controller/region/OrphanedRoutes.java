@@ -8,7 +8,8 @@ import java.util.Set;
 
 /**
  * Frees the capacity of failed inherited routes while the parent is absent. It does so only for those that start in the
- * region: their failure is final, and the region tells their source itself. A Hello without their hops fails them at the parent.
+ * region, once their source has acknowledged the failure: until then they forward again after a repair. A Hello without
+ * their hops fails them at the parent.
  */
 final class OrphanedRoutes implements RouteTable.Listener {
     private final RegionContext context;
@@ -37,7 +38,9 @@ final class OrphanedRoutes implements RouteTable.Listener {
     void removeFailedRoutes(long nowNs) {
         if (!context.counters().isRecovering()) {
             for (Route route : List.copyOf(failedRoutes)) {
-                routes.removeRoute(route.label, nowNs);
+                if (!context.failures().notices.isUnacknowledged(route)) {
+                    routes.removeRoute(route.label, nowNs);
+                }
             }
         }
     }

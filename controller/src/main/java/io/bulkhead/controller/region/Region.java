@@ -101,6 +101,9 @@ public final class Region implements Uplink.Child {
         planner = new RegionPlanner(context, legs, pinnedLegs, holds, report, culpritSets);
         routes = new InheritedRoutes(context, store, legs, report);
         orphanedRoutes = new OrphanedRoutes(context, routes);
+        context.failures()
+                .notices
+                .setUpwardSender(notice -> report.editBackground().addUpstreamNotices(notice));
         flows = new InheritedFlows(context, routes, planner, report);
         losses = new InheritedLosses(context, routes, attribution, culpritSets);
         relay = new ObservationRelay(context, routes, monitor, report);
@@ -172,6 +175,7 @@ public final class Region implements Uplink.Child {
             routes.repeatFailures(nowNs);
         }
         commands.getFailedRoutesList().forEach(label -> routes.failRoute(label, nowNs));
+        commands.getUpstreamNoticesList().forEach(context.failures().notices::relayParentNotice);
         acknowledgements.add(session, commands, routes.applyHops(commands.getHopsList(), nowNs), nowNs);
         commands.getIngressesList().forEach(flows::receiveIngress);
         commands.getReleasedHoldsList().forEach(planner::releaseHold);

@@ -83,6 +83,11 @@ public final class Session {
         waiters.add(new Waiter(getOutbox().setAwaited(true).getSequence(), action));
     }
 
+    /** As {@link #runWhenApplied}, but causes no message, and lets the child acknowledge with a later batch. */
+    public void runWhenAppliedLazily(Runnable action) {
+        waiters.add(new Waiter(sentSequence + 1, action));
+    }
+
     /** Passes {@code listener} the pending route labels of each partial acknowledgement of this step's commands. */
     public void setPartialListener(Consumer<Set<Integer>> listener) {
         partialListeners.put(getOutbox().getSequence(), new PartialListener(listener));

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Impairment;
@@ -30,6 +29,8 @@ public final class FailureHandler {
 
     private static final int MAX_PENDING_DELAY_MULTIPLE = 5;
 
+    public final FailureNotices notices;
+
     private final EngineContext context;
     private final ActiveUpdates updates;
     private final LossListener lossListener;
@@ -42,6 +43,7 @@ public final class FailureHandler {
         this.context = context;
         this.updates = updates;
         this.lossListener = lossListener;
+        notices = new FailureNotices(context.parent);
         damagedFlows = new DelayQueue<>(context.settings.pendingDelayNs());
         slowRepairs = new DelayQueue<>((MAX_PENDING_DELAY_MULTIPLE - 1) * context.settings.pendingDelayNs());
     }
@@ -177,10 +179,7 @@ public final class FailureHandler {
             return;
         }
         failedRouteCount++;
-        Session source = context.children.findSession(route.getSourceDomain());
-        if (source != null) {
-            source.getOutbox().addFailedRoutes(route.label);
-        }
+        notices.notifySource(route);
         for (Path path : route.paths) {
             if (path.getState() == PathState.LIVE || path.getState() == PathState.OFFERED) {
                 onPathLost(path.flow, nowNs);

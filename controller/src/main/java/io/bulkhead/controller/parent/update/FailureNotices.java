@@ -1,0 +1,135 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.UpstreamNotice;
+import io.bulkhead.replication.TokenBucket;
+import io.bulkhead.routing.BoundaryTopology;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The failed routes whose sources have not acknowledged the failure. A removed route has no hop that could repeat the
+ * notice, so the next domain on it is asked to, for as long as the source has no session.
+ */
+public final class FailureNotices implements RouteTable.Listener {
+    private static final long REPEAT_INTERVAL_NS = 500 * Timing.MS;
+
+    /** For each child, so that a liar cannot keep its neighbours busy. */
+    private static final int MAX_RELAYS_PER_SECOND = 10_000;
+
+    private static final class Failure {
+        final Route route;
+
+        @Nullable
+        Session awaitedSession;
+
+        Failure(Route route) {
+            this.route = route;
+        }
+    }
+
+    private final ParentContext parent;
+    private final BoundaryTopology topology;
+    private final Map<Integer, Failure> failuresByLabel = new LinkedHashMap<>();
+    private final Map<Integer, TokenBucket> relayLimits = new HashMap<>();
+    private Consumer<UpstreamNotice> upwardSender = notice -> {};
+    private long repeatedNs;
+
+    FailureNotices(ParentContext parent) {
+        this.parent = parent;
+        topology = parent.topology();
+        repeatedNs = parent.getTimeNs();
+        parent.routes().addListener(this);
+    }
+
+    /** A region's parent may have issued the label again. */
+    @Override
+    public void onRouteAdded(Route route) {
+        failuresByLabel.remove(route.label);
+    }
+
+    void notifySource(Route route) {
+        if (route.getSourceDomain() == topology.getOutsideDomain()) {
+            return;
+        }
+        Failure failure = new Failure(route);
+        failuresByLabel.put(route.label, failure);
+        Session source = parent.children().findSession(route.getSourceDomain());
+        if (source != null) {
+            source.getOutbox().addFailedRoutes(route.label);
+            awaitAcknowledgement(source, failure);
+        }
+    }
+
+    private void awaitAcknowledgement(Session source, Failure failure) {
+        failure.awaitedSession = source;
+        source.runWhenAppliedLazily(() -> failuresByLabel.remove(failure.route.label, failure));
+    }
+
+    /** Returns whether the source of the failed {@code route} may still send on it. */
+    public boolean isUnacknowledged(Route route) {
+        return failuresByLabel.containsKey(route.label);
+    }
+
+    public void repeatNotices(long nowNs) {
+        if (nowNs - repeatedNs < REPEAT_INTERVAL_NS) {
+            return;
+        }
+        repeatedNs = nowNs;
+        for (Failure failure : failuresByLabel.values()) {
+            Route route = failure.route;
+            Session source = parent.children().findSession(route.getSourceDomain());
+            if (source == null && route.isRemoved() && route.links.length > 0) {
+                sendNotice(route.label, route.links[0]);
+            } else if (source != null && source != failure.awaitedSession) {
+                // The answer to its Hello has named each failed route that it still used.
+                awaitAcknowledgement(source, failure);
+            }
+        }
+    }
+
+    /** In a region: passes a notice of its parent to the child that has the entry port. */
+    public void relayParentNotice(UpstreamNotice notice) {
+        int link = topology.findExit(topology.getOutsideDomain(), notice.getEntryPort());
+        if (link >= 0) {
+            sendNotice(notice.getRouteLabel(), link);
+        }
+    }
+
+    /** The port must be one of {@code child}, so the notice reaches no other child's routes. */
+    public void relayChildNotice(Child child, UpstreamNotice notice, long nowNs) {
+        int link = topology.findExit(child.number, notice.getEntryPort());
+        TokenBucket limit = relayLimits.computeIfAbsent(
+                child.number, unused -> TokenBucket.withRate(MAX_RELAYS_PER_SECOND, MAX_RELAYS_PER_SECOND));
+        if (link >= 0 && child.isRegion && limit.tryAcquire(nowNs)) {
+            sendNotice(notice.getRouteLabel(), link);
+        }
+    }
+
+    /** In a region: {@code upwardSender} gets the notices whose next domain is outside it. */
+    public void setUpwardSender(Consumer<UpstreamNotice> upwardSender) {
+        this.upwardSender = upwardSender;
+    }
+
+    private void sendNotice(int routeLabel, int directedLink) {
+        UpstreamNotice notice = UpstreamNotice.newBuilder()
+                .setRouteLabel(routeLabel)
+                .setEntryPort(directedLink >> 1)
+                .build();
+        int domain = topology.getToDomain(directedLink);
+        Session session = parent.children().findSession(domain);
+        if (domain == topology.getOutsideDomain()) {
+            upwardSender.accept(notice);
+        } else if (session != null) {
+            session.getOutbox().addUpstreamNotices(notice);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.bulkhead.simulator;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.bulkhead.simulator.ChainFixture.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.Diversity;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Conditions;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A route fails while the parent of its source domain cannot reach that domain. */
+class AbsentSourceTest {
+    @Test
+    void routeForwardsAfterAFlapWhileItsSourceAndTheTopGroupAreDown() {
+        assertThat(forwardsAfterFlap(true)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void routeForwardsAfterAFlapWhileOnlyItsSourceIsDown() {
+        assertThat(forwardsAfterFlap(false)).isTrue();
+    }
+
+    /** {@code regions} has the regions of the domains a, b, c and e. */
+    @ParameterizedTest
+    @CsvSource({
+        "'', false",
+        "west west west east, false",
+        "west west west east, true",
+        "west east east east, false",
+        "west east east east, true"
+    })
+    void isolatedSourceThatMissedTheNoticeSelectsItsStandby(String regions, boolean isTopGroupDown) {
+        String[] regionIds = regions.split(" ", -1);
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                regions.isEmpty()
+                        ? Map.of()
+                        : Map.of("a", regionIds[0], "b", regionIds[1], "c", regionIds[2], "e", regionIds[3]),
+                "100 a b c e",
+                "5000 a e");
+        FlowSpec flow = fixture.putFlow(
+                fixture.createFlow("a", "e")
+                        .setSource(NetworkBuilder.getEndpointId("a", 1))
+                        .setDestination(NetworkBuilder.getEndpointId("e", 0))
+                        .addDiversity(Diversity.LINK),
+                1_000);
+        checkState(fixture.getRecord(flow).getPathsCount() == 2 && fixture.isRoutedThrough(flow, "c"));
+        // No replica of the source can open a session.
+        fixture.liar.getScript("a").helloFilter =
+                hello -> hello.toBuilder().clearHello().build();
+        fixture.cluster.getGroup("a").closeConnections();
+        if (isTopGroupDown) {
+            killGroup(fixture, Network.PARENT_GROUP);
+        }
+        fixture.runForMs(4_000);
+        fixture.fabric.setControlFrameFilter((wire, frame) ->
+                !wire.to().getDomain().equals("a") || wire.from().getDomain().equals("a"));
+        fixture.cutLink("c");
+        fixture.runForMs(2_000);
+        checkState(!fixture.isForwarding(flow));
+
+        fixture.fabric.setControlFrameFilter((wire, frame) -> true);
+        fixture.runForMs(1_000);
+
+        assertThat(fixture.isForwarding(flow)).isTrue();
+    }
+
+    private static boolean forwardsAfterFlap(boolean isTopGroupDown) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("a", "west", "b", "west"), "100 a b e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        checkState(fixture.isForwarding(flow));
+        killGroup(fixture, "a");
+        if (isTopGroupDown) {
+            killGroup(fixture, Network.PARENT_GROUP);
+        }
+        fixture.runForMs(4_000);
+        fixture.cutLink("b");
+        fixture.runForMs(1_000);
+        fixture.repairLink("b");
+        fixture.runForMs(5_000);
+        return fixture.isForwarding(flow);
+    }
+
+    private static void killGroup(ChainFixture fixture, String groupId) {
+        fixture.cluster.getGroup(groupId).injectFault(Group.Fault.KILL, 60_000 * MS, true);
+    }
+}
