@@ -17,7 +17,7 @@ Both were found as limits of [regions](../docs/regions.md#limits), and both are 
 
 - **Symptom:** while the top group was down, a region refused its own flow for a link whose capacity a failed route of the top group held.
 - **Cause:** only the top group removed an inherited route.
-- **Fix:** a region without a session removes the failed routes that start in it (`OrphanedRoutes`). Their failure is final, and the region tells their source.
+- **Fix:** a region without a session removes the failed routes that start in it (`OrphanedRoutes`). It first waits until [their source has acknowledged the failure](bug-failed-route-of-absent-source.md).
   The top group fails a route whose hops a Hello lacks.
 - **Limit:** a route that starts in another region keeps its capacity. Its hops carry the failure notice upstream, and the region cannot know whether the source has it. If it has not,
   the route forwards again after a repair, and removing it would break that flow until the top group returns. Of a failure further downstream the region hears nothing. No fix for that was run.

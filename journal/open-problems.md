@@ -34,6 +34,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A flow can show `deleted` because [a lying region says so](bug-early-deleted.md).
 - A flow stays `ok` although a switch with correct tables [drops its packets](bug-late-interior-findings.md), or although it is [above its latency bound](bug-latency-above-bound.md),
   if the excess is below about 10 ms, also a constant one, or if the control connections are slow.
+- A flap removes the route of [an absent source](bug-failed-route-of-absent-source.md). The notices to such a source end with the parent's leader.
 - A [repaired path can be shut](bug-repaired-path-shut.md) for up to 0.9 s after its repair.
 - A false refusal is possible [beside an overloaded region](bug-refusals-of-slow-or-orphaned-region.md), and for the capacity of failed transit routes while the top group is down.
 - A flow that moves counts twice on a port with [stale paths](bug-stale-path-closes-port.md).
