@@ -102,7 +102,7 @@ final class LinkRound {
                     .findFirst()
                     .ifPresent(sent -> {
                         long nonce = environment.getRandom().nextLong();
-                        switchesByLocalNonce.put(nonce, (int) switchNumber);
+                        switchesByLocalNonce.put(nonce, switchNumber);
                         dataPlane.sendLocalToken(switchNumber, sent.direction.fromPort, nonce);
                     });
             dataPlane.pingSwitch(
