@@ -47,6 +47,7 @@ final class ChildRecords {
                     store.getTable(LogBatch.CHILD_TABLE).getOrDefault(child.number, ByteString.EMPTY));
             records[child.number] = stored;
             child.setMaxHeapBytes(stored.getMaxHeapBytes());
+            child.setUnusedPorts(stored.getUnusedElements().getPortsList());
             child.memberLimits.loadRecords(stored.getMemberLimitsList());
             if (!stored.hasMaxLogPosition()) {
                 putRecord(child, stored.toBuilder().setMaxLogPosition(counters.getCommittedPosition()));
@@ -125,6 +126,7 @@ final class ChildRecords {
 
     private void putRecord(Child child, ChildRecord.Builder record) {
         records[child.number] = record.build();
+        child.setUnusedPorts(getUnusedElements(child).getPortsList());
         batch.put(LogBatch.CHILD_TABLE, child.number, records[child.number]);
     }
 }

@@ -194,6 +194,9 @@ public final class AbstractNetwork {
                     "port " + Integer.toUnsignedString(link) + " is not a port of " + child.id);
         }
         ports[exit] = status;
+        if (status.getSentToken() != 0) {
+            child.markPortRead(link);
+        }
         if (isCorroborated(link)) {
             claims[child.number].hasPortChanges |= !usableLinks.get(link);
         } else if (usableLinks.get(link)) {

@@ -11,6 +11,7 @@ import io.bulkhead.protocol.MemberStatus;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,10 @@ public final class Child {
     /** The same for its late reports. They must not use up the allowance of the answers that they cause. */
     public final TokenBucket lateLinkScanLimit = TokenBucket.withRate(50_000, 20_000);
 
+    /** The ports that it has reported as working to this leader, so it has read their switches. */
+    private final BitSet readPorts = new BitSet();
+
+    private List<Integer> unusedPorts = List.of();
     private @Nullable Session session;
 
     private boolean hasHadSession;
@@ -101,6 +106,7 @@ public final class Child {
     public void setSession(@Nullable Session session) {
         this.session = session;
         hasHadSession |= session != null;
+        hasRejectedLog &= session == null;
     }
 
     /** Until this is true, the child may have rules that this leader's log has lost. */
@@ -115,6 +121,25 @@ public final class Child {
     /** Returns whether the child says that the top group has lost state, and so has had no session. */
     public boolean isRejectingLog() {
         return hasRejectedLog && !hasHadSession;
+    }
+
+    /** Unlike {@link #isRejectingLog}, also true if the child found a foreign rule after a session. */
+    public boolean isAwaitingRestore() {
+        return hasRejectedLog;
+    }
+
+    /** @param unusedPorts the value of {@code UnusedElements.ports} */
+    public void setUnusedPorts(List<Integer> unusedPorts) {
+        this.unusedPorts = unusedPorts;
+    }
+
+    void markPortRead(int port) {
+        readPorts.set(port);
+    }
+
+    /** Returns the ports whose switches the child has not read since the top group's log began empty. */
+    public List<Integer> listUnreadPorts() {
+        return unusedPorts.stream().filter(port -> !readPorts.get(port)).toList();
     }
 
     public void setSessionLostNs(long sessionLostNs) {

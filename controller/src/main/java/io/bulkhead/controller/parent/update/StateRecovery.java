@@ -72,6 +72,7 @@ public final class StateRecovery {
     }
 
     private final EngineContext context;
+    private final UnconfirmedLog unconfirmedLog;
     private final Map<Child, Source> sources = new LinkedHashMap<>();
     private final Set<Child> newlySurveyed = new LinkedHashSet<>();
     private Consumer<ChildSurveys> progressListener = unused -> {};
@@ -80,8 +81,9 @@ public final class StateRecovery {
     private boolean hasNewUnknownFlow;
     private long nextSurveyNs = Long.MIN_VALUE;
 
-    StateRecovery(EngineContext context) {
+    StateRecovery(EngineContext context, UnconfirmedLog unconfirmedLog) {
         this.context = context;
+        this.unconfirmedLog = unconfirmedLog;
     }
 
     /** {@code listener} runs before the adoption of paths, whenever a survey covers something that no earlier one did. */
@@ -338,7 +340,7 @@ public final class StateRecovery {
     public List<String> listUntracedChildren(BitSet links, IntPredicate isSelected) {
         ChildSurveys current = surveys;
         if (current == null) {
-            return List.of();
+            return unconfirmedLog.listUntracedChildren(links, isSelected);
         }
         BitSet untraced = new BitSet();
         for (RetainedHops.Key hop : context.retainedHops.getKeys()) {

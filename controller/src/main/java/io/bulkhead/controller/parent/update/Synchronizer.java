@@ -101,6 +101,13 @@ final class Synchronizer {
         }
     }
 
+    /** Returns the hops that exceed the log, and are kept because the log may have lost their paths. */
+    List<RetainedHops.Key> listExcessHops() {
+        return Stream.concat(Stream.ofNullable(deferredReductions).flatMap(List::stream), disputedReductions.stream())
+                .map(reduction -> new RetainedHops.Key(reduction.domain(), reduction.hop()))
+                .toList();
+    }
+
     /** {@code child} has accepted the log after all, as a released liar does. */
     private void endDisputes(Child child) {
         Set<Integer> labels = Maps.filterValues(disputedLabels, child::equals).keySet();

@@ -64,7 +64,7 @@ public final class UpdateEngine {
         health = new HealthTracker(context);
         reconciler = new Reconciler(context, updates, committer, retirer, refusals, health);
         synchronizer = new Synchronizer(context, retirer, failures, validator);
-        recovery = new StateRecovery(context);
+        recovery = new StateRecovery(context, new UnconfirmedLog(context.parent, synchronizer));
         damper = new FlowDamper(retirer, failures);
 
         mover = new Mover(context, updates, committer);
