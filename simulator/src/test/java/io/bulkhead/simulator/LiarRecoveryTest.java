@@ -16,14 +16,18 @@ import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.runtime.Conditions;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -252,10 +256,32 @@ class LiarRecoveryTest {
                 .toList();
         startLie(fixture, liar.id, Behavior.FALSE_COSTS);
         flows.subList(0, 2).forEach(flow -> fixture.putFlow(flow, 200));
+        deferRepliesUntilFlowCount(fixture.liar.getScript("b"), 2);
         flows.subList(2, 4).forEach(fixture.simulation.getOperator()::putFlow);
         fixture.runForMs(200);
         assertThat(flows).allMatch(flow -> fixture.isRoutedThrough(flow, "b"));
         return flows;
+    }
+
+    /** The domain must get the Reserves of {@code flowCount} flows before the hop of any, which would overbook its link. */
+    private static void deferRepliesUntilFlowCount(Script script, int flowCount) {
+        Set<Long> flowKeys = new HashSet<>();
+        List<ReserveReply> deferredReplies = new ArrayList<>();
+        script.commandFilter = commands -> {
+            commands.getReservesList().stream()
+                    .filter(reserve -> reserve.getPlan() == 0)
+                    .forEach(reserve -> flowKeys.add(reserve.getFlowKey()));
+            return commands;
+        };
+        script.reportFilter = report -> {
+            deferredReplies.addAll(report.getRepliesList());
+            Report.Builder filtered = report.toBuilder().clearReplies();
+            if (flowKeys.size() >= flowCount) {
+                filtered.addAllReplies(deferredReplies);
+                deferredReplies.clear();
+            }
+            return filtered.build();
+        };
     }
 
     @ParameterizedTest
