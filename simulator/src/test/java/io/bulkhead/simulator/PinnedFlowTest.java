@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
@@ -188,6 +189,46 @@ class PinnedFlowTest {
         fixture.runForMs(15_000);
 
         assertThat(listPaths(simulation, flow)).containsExactlyInAnyOrderElementsOf(expectedPaths);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, false", "a, true", "b, false", "b, true"})
+    void flowWithoutAPathTakesNoNewOneAfterItsRegionAndDomainLoseTheirDisks(
+            String destinationDomain, boolean hasOldDisks) {
+        NetworkBuilder builder = new NetworkBuilder();
+        boolean isLocal = destinationDomain.equals("a");
+        List<Switch> switches = isLocal
+                ? builder.addDomain("a", 2)
+                : List.of(
+                        builder.addDomain("a", 1).get(0),
+                        builder.addDomain("b", 1).get(0));
+        String pinnedLink = builder.addLink(switches.get(0), switches.get(1), 100, TestNetworks.WIDE_KBPS, List.of());
+        builder.addLink(switches.get(0), switches.get(1), 200, TestNetworks.WIDE_KBPS, List.of());
+        builder.addLink(switches.get(1), builder.addDomain("e", 2).get(0), 100, TestNetworks.WIDE_KBPS, List.of());
+        ContainmentFixture fixture = new ContainmentFixture(
+                builder.build(),
+                isLocal ? Map.of("a", "west", "e", "east") : Map.of("a", "west", "b", "west", "e", "east"));
+        Simulation simulation = fixture.simulation;
+        List<Group> groups =
+                Stream.of("west", "a").map(simulation.cluster()::getGroup).toList();
+        groups.forEach(Group::saveBackup);
+        FlowSpec flow = TestNetworks.createFlow(1, 1_000).toBuilder()
+                .setDestination(NetworkBuilder.getEndpointId(destinationDomain, isLocal ? 1 : 0))
+                .setPinned(true)
+                .build();
+        fixture.installFlow(flow);
+        List<Wire> expectedWires = TestNetworks.getActiveWires(simulation, flow);
+        simulation.fabric().setLinkCut(pinnedLink, true, 0);
+        fixture.runForMs(5_000);
+
+        groups.forEach(group -> group.loseDisks(hasOldDisks, 100 * MILLISECOND_NS));
+        fixture.runForMs(10_000);
+
+        assertThat(fixture.getRecord(flow).getRefusal().getReason()).isEqualTo(RefusalReason.PINNED);
+        assertThat(fixture.deliversPacket(flow)).isFalse();
+        simulation.fabric().setLinkCut(pinnedLink, false, 0);
+        fixture.runForMs(15_000);
+        assertThat(TestNetworks.getActiveWires(simulation, flow)).isEqualTo(expectedWires);
     }
 
     @Test

@@ -227,6 +227,7 @@ final class InheritedFlows implements RouteTable.Listener {
         inherited.isDelegated = ingress.getDelegated()
                 && flow.destination.getDomain() != context.topology().getOutsideDomain();
         engine.requests.setRequest(flow, ingress.getSpec(), ingress.getRevision());
+        engine.requests.raisePathsRevision(flow, ingress.getPathsRevision());
     }
 
     /** Passes on the offers that can go now, and reports the changed flows. It runs after they have been reconciled. */

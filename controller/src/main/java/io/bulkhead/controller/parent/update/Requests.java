@@ -85,6 +85,14 @@ public final class Requests {
         }
     }
 
+    /** Takes {@code Ingress.paths_revision}, so that a region that has lost a flow without paths does not place it as a new one. */
+    public void raisePathsRevision(Flow flow, long pathsRevision) {
+        if (flow.getPaths().isEmpty() && pathsRevision > flow.getPathsRevision()) {
+            context.paths.setLivePaths(flow, List.of(), pathsRevision);
+            context.log.markDirty(flow);
+        }
+    }
+
     /** Adds a flow of a region's parent, whose source must be in the region. */
     public Flow addInheritedFlow(long key, FlowSpec spec, Inheritance inheritance) {
         return context.requests.addInheritedFlow(key, spec, inheritance);
