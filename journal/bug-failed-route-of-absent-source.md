@@ -18,7 +18,7 @@ A model-made tester showed both symptoms on real processes. The tests are in `Ab
   down, or up if the next domain is outside it. A domain with a session also repeats a failure whose hop is still there after 1 s, as it is while the top group is down.
 - **Rejected design:** keeping the hops would let an absent source hold other domains' capacity and entries.
 - **Cost:** one new field each in `Commands` and `Report`, and three frames every 500 ms for the routes of an absent source. The parent relays at most 10,000 notices a second for a region.
-- **Limit:** the list is not logged. If the parent's leader changes or stops before the source has heard a notice, the source switches only at its next session. This has no test.
+- **Limit:** the list is not logged. If the parent's leader changes or stops before the source has heard a notice, the source switches only at its next session. `isolatedSourceSelectsItsStandbyAfterARestartOfTheParent` is expected to fail. No fix for that was run.
 - **Test:** `isolatedSourceThatMissedTheNoticeSelectsItsStandby`. In the tester's script, the loss ends with the source's pause, with two and with three tiers.
 
 ## Open: a flap while only the source is down
@@ -26,5 +26,6 @@ A model-made tester showed both symptoms on real processes. The tests are in `Ab
 The parent removes the route on a current loss of signal, and no controller can give the flow another until its source returns.
 `routeForwardsAfterAFlapWhileOnlyItsSourceIsDown` is expected to fail.
 
-To forward again, the route must keep its hops at their rate, so it would hold capacity that the repairs of other flows need after the same cut. A fix must keep
-it only until a flow needs that capacity or its entries, also a domain's local flow or a plan. No such fix was run.
+**Failed attempt.** `FailureReports.applyReport` only impaired the route while its source had no session. That test passed, but the route kept its capacity, and a flow
+that does not cross the source was not repaired (`failedRouteOfAnAbsentSourceHoldsNoCapacity`). A fix must keep the route only until a flow needs its
+capacity or its entries, also a domain's local flow or a plan. That was not tried.

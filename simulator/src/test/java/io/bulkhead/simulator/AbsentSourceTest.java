@@ -17,6 +17,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A route fails while the parent of its source domain cannot reach that domain. */
 class AbsentSourceTest {
+    private record CutFlow(ChainFixture fixture, FlowSpec flow) {}
+
     @Test
     void routeForwardsAfterAFlapWhileItsSourceAndTheTopGroupAreDown() {
         assertThat(forwardsAfterFlap(true)).isTrue();
@@ -38,6 +40,20 @@ class AbsentSourceTest {
         "west east east east, true"
     })
     void isolatedSourceThatMissedTheNoticeSelectsItsStandby(String regions, boolean isTopGroupDown) {
+        assertStandbyIsSelected(createFlowThatMissedItsNotice(regions, isTopGroupDown));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void isolatedSourceSelectsItsStandbyAfterARestartOfTheParent() {
+        CutFlow cutFlow = createFlowThatMissedItsNotice("", false);
+        cutFlow.fixture().cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 1_000 * MS, true);
+        cutFlow.fixture().runForMs(5_000);
+
+        assertStandbyIsSelected(cutFlow);
+    }
+
+    private static CutFlow createFlowThatMissedItsNotice(String regions, boolean isTopGroupDown) {
         String[] regionIds = regions.split(" ", -1);
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST,
@@ -66,11 +82,31 @@ class AbsentSourceTest {
         fixture.cutLink("c");
         fixture.runForMs(2_000);
         checkState(!fixture.isForwarding(flow));
+        return new CutFlow(fixture, flow);
+    }
 
+    private static void assertStandbyIsSelected(CutFlow cutFlow) {
+        ChainFixture fixture = cutFlow.fixture();
         fixture.fabric.setControlFrameFilter((wire, frame) -> true);
         fixture.runForMs(1_000);
 
-        assertThat(fixture.isForwarding(flow)).isTrue();
+        assertThat(fixture.isForwarding(cutFlow.flow())).isTrue();
+    }
+
+    @Test
+    void failedRouteOfAnAbsentSourceHoldsNoCapacity() {
+        ChainFixture fixture = new ChainFixture("100 a b", "100/150 c e", "100 b c", "200 s c", "100 s e");
+        FlowSpec orphaned = fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("s"), 1_000);
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("s", "e"), 1_000);
+        checkState(fixture.isForwarding(orphaned) && !fixture.isRoutedThrough(bystander, "c"));
+        killGroup(fixture, "a");
+        fixture.runForMs(4_000);
+
+        fixture.cutLink("b");
+        fixture.cutLink("s-e");
+        fixture.runForMs(2_000);
+
+        assertThat(fixture.isForwarding(bystander)).isTrue();
     }
 
     private static boolean forwardsAfterFlap(boolean isTopGroupDown) {
