@@ -128,7 +128,7 @@ public final class Child {
         return hasRejectedLog;
     }
 
-    /** @param unusedPorts the value of {@code UnusedElements.ports} */
+    /** Takes the value of {@code UnusedElements.ports}. */
     public void setUnusedPorts(List<Integer> unusedPorts) {
         this.unusedPorts = unusedPorts;
     }
