@@ -25,3 +25,6 @@ in Activate, which adds work for each entry; and repeated evictions, which sort 
 an urgent flow that crosses it. Members of groups now use the budget. Nothing was measured at full size.
 
 **Test.** `PlanPriorityTest`, of which 8 cases fail without the fix. `flowThatIsInstalledJustBeforeTheCutPrecedesALargePlan` is expected to fail.
+
+**Expected to fail:** `PlanWeaknessTest.invalidatedEntryOfAnUrgentFlowWithholdsNoEntryOfABystander`.
+None of ten bystanders is activated. All are without the lie, or if the liar's flow has their priority.

@@ -13,3 +13,6 @@ A batch of more than 16 modifications was still not read until the leader had se
 **Cost.** Two requests for each flow's meter in such a batch. A reroute modifies only hops' meters. At most 16,384 requests are open at one switch, so a batch of over 8,192 is not read.
 
 **Tests.** In `MeterHealthTest`: `rateChangeHidesNoMeterDrops` and `largeBatchOfRateChangesHidesNoMeterDrops`.
+
+**Expected to fail:** `MeterHealthTest.batchAboveTheLimitOfReadsHidesNoMeterDrops`.
+A batch of 8,300 hides the drops of all 20 flows that had any, and one of 8,000 hides none. The test joins the parent's commands into one message; 8,300 simultaneous changes of local flows hid nothing.

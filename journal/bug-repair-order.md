@@ -27,3 +27,6 @@ less urgent repair after an interior cut by 1 s. No fix for that was run.
 **Cost.** A local repair that competes for capacity waits up to 1 s while its domain or region has a session. The effect on the reroute time of a large cut was not measured.
 
 **Test.** `YieldingRepairTest`; `RepairOrderTest`. Its case of a region's repair on an interior link is expected to fail.
+
+**Expected to fail:** `PlanPriorityTest.narrowFlowsThatJoinAFullPlanPrecedeAWiderFlowOfTheirPriority`.
+The eight narrow flows get the detour only if they were planned before the wide one.

@@ -10,9 +10,12 @@
 
 **Cost.** Only these flows are scanned, twice a second.
 
-**Limit.** By reading, a flow still shows `ok` meanwhile if the measurement takes over 60 s, as with many slow routes, or if a worse health, such as `unknown`, hid the cause.
+**Limit.** A flow still shows `ok` meanwhile if the measurement takes over 60 s, as with an idle flow or, by reading, many slow routes, or if a worse health, such as `unknown`, hid the cause.
 
 **Tests.** In `RestoredHealthTest`: `flowOnASlowBoundaryLinkStaysDegradedUntilItsRepair`, and `latencyThatEndsDuringARestartExpires` for the timeout.
+
+**Expected to fail:** `RestoredHealthTest.lossyFlowThatIsIdleAfterARestartIsNeverOk`, `RestoredHealthTest.slowFlowThatWasUnknownAtARestartIsNeverOk`.
+Without the restart, neither flow shows `ok`.
 
 ## An impaired standby showed `ok`
 

@@ -44,3 +44,5 @@ With all of them, 10 of 11 lab runs passed. The other machine had over ten times
 - **Fix:** for half a deadline after the source's release, the withdrawal waits, and the update's commit replaces the path make-before-break.
 - **Cost:** the path takes the rate of its route's other flows, which have the same source, for up to 500 ms more. A flow whose update takes longer is still interrupted.
 - **Test:** `LiarReleaseTest.deniedPathForwardsUntilItsReplacement`.
+- **Expected to fail:** `LiarReleaseTest.deniedPathForwardsUntilAReplacementThatTakes700Ms`.
+  The outage is 209 ms, and 0 if the replacement takes 300 ms.

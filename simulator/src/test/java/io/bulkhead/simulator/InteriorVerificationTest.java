@@ -55,6 +55,7 @@ import org.projectfloodlight.openflow.types.U32;
 
 /** Faults inside a domain that no switch reports. Packets decide what is true, since the tables do not show these. */
 class InteriorVerificationTest {
+    private static final int LABEL_TABLE = 2;
     private static final FlowSpec LOCAL = createFlow(1, "host-a0", "host-a3");
     private static final FlowSpec REGIONAL = createFlow(2, "host-a0", "host-b3");
     private static final FlowSpec REMOTE = createFlow(3, "host-a0", "host-e3");
@@ -259,24 +260,7 @@ class InteriorVerificationTest {
     void flowsStayOnADisconnectedSwitchWithoutALoopbackEntry() {
         startCluster(false);
         List<List<PathRecord>> paths = listPaths();
-        SwitchNode target = fabric.getSwitch(INTERIOR_MARKER + "a1");
-        int labelTable = 2;
-        int entryCount = target.getTables().getFlowTable(labelTable).getEntryCount() - 1;
-        Match loopback = Messages.FACTORY
-                .buildMatch()
-                .setExact(MatchField.ETH_TYPE, EthType.MPLS_UNICAST)
-                .setExact(MatchField.MPLS_LABEL, U32.of(14))
-                .build();
-        target.executeMessage(
-                Messages.FACTORY
-                        .buildFlowDelete()
-                        .setTableId(TableId.of(labelTable))
-                        .setMatch(loopback)
-                        .build(),
-                scheduler.getNowNs());
-        target.getTables().setMaxEntryCount(labelTable, entryCount);
-        failOverAllGroups();
-        assertThat(target.getTables().getFlowTable(labelTable).getEntryCount()).isEqualTo(entryCount);
+        SwitchNode target = removeLoopbackEntry("a1");
 
         target.getHost().setIsolated(true);
         failOverAllGroups();
@@ -284,6 +268,36 @@ class InteriorVerificationTest {
 
         assertThat(lostPacketCount).isZero();
         assertThat(listPaths()).isEqualTo(paths);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowsLeaveADisconnectedSwitchWithoutTablesThatRejectedItsLoopbackEntry() {
+        startCluster(false);
+        removeLoopbackEntry("a1");
+        checkState(lostPacketCount == 0);
+
+        disconnectAndClearSwitch("a1");
+        runSeconds(60);
+        checkState(lostPacketCount > 0);
+
+        assertAllFlowsAreHealthy();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowsLeaveADisconnectedSwitchThatHasLostOnlyItsSegments() {
+        startCluster(false);
+        SwitchNode target = fabric.getSwitch(INTERIOR_MARKER + "a1");
+        target.getHost().setIsolated(true);
+        // Labels below 16 are reserved, and include those of the tokens.
+        for (int label = 16; label < 1_024; label++) {
+            deleteLabelEntry(target, label);
+        }
+        runSeconds(60);
+        checkState(lostPacketCount > 0);
+
+        assertAllFlowsAreHealthy();
     }
 
     @Test
@@ -585,6 +599,32 @@ class InteriorVerificationTest {
         fixture.runForMs(60_000);
 
         assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(Cause.PACKET_LOSS);
+    }
+
+    /** Deletes the loopback entry, and shrinks the label table so that a new leader cannot write it. */
+    private SwitchNode removeLoopbackEntry(String switchId) {
+        SwitchNode target = fabric.getSwitch(INTERIOR_MARKER + switchId);
+        int entryCount = target.getTables().getFlowTable(LABEL_TABLE).getEntryCount() - 1;
+        deleteLabelEntry(target, 14);
+        target.getTables().setMaxEntryCount(LABEL_TABLE, entryCount);
+        failOverAllGroups();
+        checkState(target.getTables().getFlowTable(LABEL_TABLE).getEntryCount() == entryCount);
+        return target;
+    }
+
+    private void deleteLabelEntry(SwitchNode target, int label) {
+        Match match = Messages.FACTORY
+                .buildMatch()
+                .setExact(MatchField.ETH_TYPE, EthType.MPLS_UNICAST)
+                .setExact(MatchField.MPLS_LABEL, U32.of(label))
+                .build();
+        target.executeMessage(
+                Messages.FACTORY
+                        .buildFlowDelete()
+                        .setTableId(TableId.of(LABEL_TABLE))
+                        .setMatch(match)
+                        .build(),
+                scheduler.getNowNs());
     }
 
     private SwitchNode disconnectAndClearSwitch(String switchId) {

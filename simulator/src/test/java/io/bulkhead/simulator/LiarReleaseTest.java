@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lies that a release does not repair without harm. A failed set-up throws no AssertionError. */
 class LiarReleaseTest {
@@ -83,9 +84,27 @@ class LiarReleaseTest {
                 .addDiversity(Diversity.NODE);
     }
 
-    /** The source has reported that the flow has no path. A second flow keeps the route. */
     @Test
     void deniedPathForwardsUntilItsReplacement() {
+        assertThat(measureOutageMsOfDeniedPath(0)).as("the outage in ms").isZero();
+    }
+
+    @Test
+    void deniedPathForwardsUntilAReplacementThatTakes300Ms() {
+        assertThat(measureOutageMsOfDeniedPath(300)).as("the outage in ms").isZero();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void deniedPathForwardsUntilAReplacementThatTakes700Ms() {
+        assertThat(measureOutageMsOfDeniedPath(700)).as("the outage in ms").isZero();
+    }
+
+    /**
+     * The source has reported that the flow has no path. A second flow keeps the route. The transit domain's reports are
+     * delayed until {@code replyDelayMs} after the release.
+     */
+    private static int measureOutageMsOfDeniedPath(int replyDelayMs) {
         ChainFixture fixture = new ChainFixture("200 a b e");
         FlowSpec denied = fixture.putFlow(fixture.createFlow("a", "e"), 500);
         fixture.putFlow(fixture.createFlow("a", "e"), 500);
@@ -102,12 +121,20 @@ class LiarReleaseTest {
         List<Boolean> forwardingSamples = new ArrayList<>();
         fixture.repeatTask(1, () -> forwardingSamples.add(fixture.isForwarding(denied)));
 
+        Script transit = fixture.liar.getScript("b");
+        List<Report> delayedReports = new ArrayList<>();
+        transit.reportFilter = report -> {
+            delayedReports.add(report);
+            return Report.getDefaultInstance();
+        };
+
         releaseLiar(fixture, "a");
+        fixture.runForMs(replyDelayMs);
+        transit.reportFilter = UnaryOperator.identity();
+        delayedReports.forEach(report -> transit.sendReport(report.toBuilder()));
         fixture.runForMs(5_000);
 
         checkState(fixture.getRecord(denied).getState() == FlowState.INSTALLED);
-        assertThat(Collections.frequency(forwardingSamples, false))
-                .as("the outage in ms")
-                .isZero();
+        return Collections.frequency(forwardingSamples, false);
     }
 }

@@ -1,22 +1,28 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.FlowHealth.Cause;
 import io.bulkhead.protocol.FlowHealth.Level;
+import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each host sends 51.2 kbit/s, which is within its flow's bandwidth, but needs 59 kbit/s with the room for labels. */
 class MeterHealthTest {
@@ -147,6 +153,52 @@ class MeterHealthTest {
         fixture.runForMs(7_000);
 
         assertThat(flows).allMatch(flow -> getCause(fixture, flow) == Cause.METER_EXCEEDED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void batchAboveTheLimitOfReadsHidesNoMeterDrops() {
+        assertThat(countHiddenDropsOfBatch(8_300)).isZero();
+    }
+
+    @Test
+    void batchBelowTheLimitOfReadsHidesNoMeterDrops() {
+        assertThat(countHiddenDropsOfBatch(8_000)).isZero();
+    }
+
+    /** Changes the rates of {@code flowCount} flows, of which 20 have just exceeded their meters. */
+    private static long countHiddenDropsOfBatch(int flowCount) {
+        ChainFixture fixture = new ChainFixture("200 a e");
+        fixture.fabric.getSwitches().forEach(node -> node.getTables().enableMeterCounterRestarts());
+        List<FlowSpec> flows = IntStream.range(0, flowCount)
+                .mapToObj(index -> fixture.putFlow(fixture.createFlow("a", "e").setBandwidthKbps(50), 0))
+                .toList();
+        fixture.runForMs(8_000);
+        checkState(flows.stream().allMatch(fixture::isForwarding));
+        List<FlowSpec> meteredFlows = IntStream.range(0, 20)
+                .mapToObj(index -> flows.get(index * flowCount / 20))
+                .toList();
+
+        // The source domain receives all ingress commands in one message, directly after the drops.
+        ScriptedLiar.Script source = fixture.liar.getScript("a");
+        List<Ingress> delayedIngresses = new ArrayList<>();
+        source.commandFilter = commands -> {
+            delayedIngresses.addAll(commands.getIngressesList());
+            Commands.Builder changed = commands.toBuilder().clearIngresses();
+            if (delayedIngresses.size() >= flowCount) {
+                source.commandFilter = UnaryOperator.identity();
+                meteredFlows.forEach(flow -> sendExcessBurst(fixture, flow));
+                changed.addAllIngresses(delayedIngresses);
+            }
+            return changed.build();
+        };
+        flows.forEach(flow -> fixture.putFlow(flow.toBuilder().setBandwidthKbps(60), 0));
+        fixture.runForMs(15_000);
+
+        checkState(delayedIngresses.size() == flowCount && flows.stream().allMatch(fixture::isForwarding));
+        return meteredFlows.stream()
+                .filter(flow -> getCause(fixture, flow) != Cause.METER_EXCEEDED)
+                .count();
     }
 
     @Test

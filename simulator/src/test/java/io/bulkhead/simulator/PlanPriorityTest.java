@@ -93,6 +93,45 @@ class PlanPriorityTest {
         cutAndAssertInstalled(criticalFlows, SMALL_FLOW_COUNT);
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void narrowFlowsThatJoinAFullPlanPrecedeAWiderFlowOfTheirPriority() {
+        List<FlowSpec> narrowFlows = cutWithWideAndNarrowFlows(true);
+
+        assertThat(narrowFlows).allMatch(this::isInstalled);
+    }
+
+    @Test
+    void narrowFlowsThatArePlannedFirstPrecedeAWiderFlowOfTheirPriority() {
+        List<FlowSpec> narrowFlows = cutWithWideAndNarrowFlows(false);
+
+        assertThat(narrowFlows).allMatch(this::isInstalled);
+    }
+
+    /** The detour fits either the wide flow or the narrow flows, which are returned. */
+    private List<FlowSpec> cutWithWideAndNarrowFlows(boolean isWideFlowFirst) {
+        int narrowFlowCount = 8;
+        fixture = new PlanFixture(1, narrowFlowCount * FLOW_KBPS, WIDE_KBPS, 20);
+        fixture.simulation.checker().setPacketInterval(SECOND_NS);
+        fixture.cutLinks("d-e");
+        if (isWideFlowFirst) {
+            fixture.addFlow(createFlow(1).setBandwidthKbps(narrowFlowCount * FLOW_KBPS));
+            fixture.waitUntilPlanned();
+        }
+        List<FlowSpec> narrowFlows = addFlows(narrowFlowCount, 1);
+        fixture.waitUntilPlanned();
+        if (!isWideFlowFirst) {
+            fixture.addFlow(createFlow(1).setBandwidthKbps(narrowFlowCount * FLOW_KBPS));
+            fixture.waitUntilPlanned();
+        }
+        checkState(fixture.flows.stream().allMatch(this::isInstalled));
+
+        fixture.cutLinks("b-e");
+        fixture.waitUntilResolved();
+        checkState(fixture.flows.stream().anyMatch(this::isInstalled));
+        return narrowFlows;
+    }
+
     /** The link inside c has room for exactly {@code flowCount} flows. */
     private void fillDetour(int flowCount) {
         fixture = new PlanFixture(1, flowCount * FLOW_KBPS, WIDE_KBPS, 20);

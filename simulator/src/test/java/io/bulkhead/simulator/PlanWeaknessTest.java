@@ -11,6 +11,7 @@ import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.runtime.Conditions;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -19,6 +20,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain x harms a flow that has no path in it, by way of a contingency plan. Each test first runs without the lie. */
 class PlanWeaknessTest {
+    private static final int BYSTANDER_COUNT = 10;
+
     @Test
     void planThatReplacesBothPathsInterruptsNoSurvivingOne() {
         checkState(measureOutageMs(false) < 100);
@@ -75,6 +78,39 @@ class PlanWeaknessTest {
         fixture.cutLink("a-e");
         fixture.runForMs(500);
 
+        return fixture.getParentMetric("bulkhead_plan_commits_total");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void invalidatedEntryOfAnUrgentFlowWithholdsNoEntryOfABystander() {
+        checkState(countActivatedEntries(false, 7) == BYSTANDER_COUNT + 1);
+        checkState(countActivatedEntries(true, 0) >= BYSTANDER_COUNT);
+
+        assertThat(countActivatedEntries(true, 7)).isGreaterThanOrEqualTo(BYSTANDER_COUNT);
+    }
+
+    /** Only the flow to f has a detour through x. The bystanders' detour through c shares no link with it. */
+    private static long countActivatedEntries(boolean isLying, int priority) {
+        ChainFixture fixture = createFixture(3, "200/1000000/duct a b", "200 b e", "200 b f", "400 a c e", "400 a x f");
+        if (isLying) {
+            ScriptedLiar.Script liar = fixture.liar.getScript("x");
+            liar.commandFilter = commands -> {
+                Report.Builder report = Report.newBuilder();
+                commands.getHopsList().forEach(hop -> report.addUnusableRoutes(hop.getRouteLabel()));
+                liar.sendReport(report);
+                return commands;
+            };
+        }
+        List<FlowSpec> bystanders = IntStream.range(0, BYSTANDER_COUNT)
+                .mapToObj(index -> fixture.putFlow(createFlow(fixture, "a", "e").setPriority(0), 0))
+                .toList();
+        fixture.putFlow(createFlow(fixture, "a", "f").setPriority(priority), 10_000);
+
+        fixture.cutLink("a-b");
+        fixture.runForMs(3_000);
+
+        checkState(bystanders.stream().allMatch(flow -> fixture.isRoutedThrough(flow, "c")));
         return fixture.getParentMetric("bulkhead_plan_commits_total");
     }
 

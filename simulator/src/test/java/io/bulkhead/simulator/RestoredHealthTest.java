@@ -11,6 +11,7 @@ import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.FlowHealth.Cause;
 import io.bulkhead.protocol.FlowHealth.Level;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.EnumSet;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The health that a restarted parent shows. */
 class RestoredHealthTest {
@@ -181,6 +183,71 @@ class RestoredHealthTest {
         Set<Level> levels = collectLevelsAcrossRestart(fixture, flow, Network.PARENT_GROUP);
         fixture.runForMs(70_000);
         assertThat(levels).containsExactly(Level.DEGRADED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void slowFlowThatWasUnknownAtARestartIsNeverOk() {
+        assertThat(collectLevelsAfterAbsenceOfDestination(true)).doesNotContain(Level.OK);
+    }
+
+    @Test
+    void slowFlowThatWasUnknownIsNeverOkWithoutARestart() {
+        assertThat(collectLevelsAfterAbsenceOfDestination(false)).containsOnly(Level.UNKNOWN, Level.DEGRADED);
+    }
+
+    private static Set<Level> collectLevelsAfterAbsenceOfDestination(boolean restartsParent) {
+        ChainFixture fixture = new ChainFixture("200 a b");
+        FlowSpec flow = putSlowFlow(fixture);
+        killGroup(fixture, "b", 20_000);
+        fixture.runForMs(15_000);
+        checkState(fixture.getRecord(flow).getHealth().getLevel() == Level.UNKNOWN);
+
+        Set<Level> levels = EnumSet.noneOf(Level.class);
+        fixture.repeatTask(
+                20, () -> levels.add(fixture.getRecord(flow).getHealth().getLevel()));
+        if (restartsParent) {
+            killGroup(fixture, Network.PARENT_GROUP, 1_000);
+        }
+        fixture.runForMs(70_000);
+        checkState(fixture.getRecord(flow).getHealth().getCause() == Cause.LATENCY_EXCEEDED);
+        return levels;
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void lossyFlowThatIsIdleAfterARestartIsNeverOk() {
+        checkState(collectLevelsOfIdleLossyFlow(false).equals(Set.of(Level.DEGRADED)));
+
+        assertThat(collectLevelsOfIdleLossyFlow(true)).doesNotContain(Level.OK);
+    }
+
+    /** Probes pass, so the loss cannot be measured during the 80 s in which the flow sends nothing. */
+    private static Set<Level> collectLevelsOfIdleLossyFlow(boolean restartsParent) {
+        ChainFixture fixture = new ChainFixture("200 a b");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "b"), 1_000);
+        Wire lossyWire = fixture.getWire("a-b");
+        fixture.dropPackets(true, wire -> wire.equals(lossyWire) && fixture.scheduler.drawChance(0.3));
+        sendTraffic(fixture, flow, 20_000);
+        checkState(fixture.getRecord(flow).getHealth().getCause() == Cause.PACKET_LOSS);
+
+        Set<Level> levels = EnumSet.noneOf(Level.class);
+        fixture.repeatTask(
+                20, () -> levels.add(fixture.getRecord(flow).getHealth().getLevel()));
+        if (restartsParent) {
+            killGroup(fixture, Network.PARENT_GROUP, 1_000);
+        }
+        fixture.runForMs(80_000);
+        sendTraffic(fixture, flow, 20_000);
+        checkState(fixture.getRecord(flow).getHealth().getCause() == Cause.PACKET_LOSS);
+        return levels;
+    }
+
+    private static void sendTraffic(ChainFixture fixture, FlowSpec flow, int durationMs) {
+        for (int timeMs = 0; timeMs < durationMs; timeMs += 20) {
+            fixture.fabric.sendPacket(FlowKey.of(flow), (wires, outcome) -> {});
+            fixture.runForMs(20);
+        }
     }
 
     private static void impairWire(ChainFixture fixture, Wire wire, Cause cause, double lossRate) {
