@@ -8,6 +8,7 @@
 
 **Fix.** A change that a child makes to an installed flow has the cause `path_failure`, or `maintenance` if a region sets `IngressStatus.is_maintenance`. It costs that one field.
 
-**Limit.** A Hello lacks the field, so a region's drain while it has no session shows as `path_failure`.
+**Limit.** A Hello lacks the field, so a region's drain while it has no session shows as `path_failure`. If the top group restarts meanwhile, the entry repeats the previous cause (`request` in the test); the reason is not traced.
+`historyHasTheCauseOfADrainInARegionWithoutASession` and `historyHasTheCauseOfADrainInARegionDuringARestartOfTheParent` are expected to fail.
 
 **Test.** `FlowHistoryTest.historyHasTheCauseOfAChildsMove`.

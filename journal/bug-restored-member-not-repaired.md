@@ -10,6 +10,8 @@
 
 **Cost.** One more update of that member.
 
-**Limits.** A pinned member, and one that has never had a path, still wait. A failover during the repair forgets that its paths are provisional.
+**Limits.** A pinned member, and one that has never had a path, still wait. A failover during the repair forgets that its paths are provisional, so both members stay `installed` in one SRLG.
+The pinned member does not even return to its own repaired link. These tests are expected to fail: `pinnedMemberGetsAPathWhileTheSourceOfAnotherIsAbsent`,
+`newMemberGetsAPathWhileTheSourceOfAnotherIsAbsent` and `memberLeavesASharedSrlgAfterAFailoverDuringItsRepair`.
 
 **Test.** `UntracedPathTest.memberIsRepairedWhileTheSourceOfAnotherIsAbsent`.

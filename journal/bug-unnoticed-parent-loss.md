@@ -29,8 +29,9 @@ With old disks, a path version above the log's last one counts as a rejection am
   A child issues such a flow's versions, and switches hold nothing else that the top group could compare. `laterLocalFlowStaysWhenEveryGroupHasOldDisks` is expected to fail.
   Not tried: counting every unknown flow as a rejection, which the stale flows of a region with old disks would trigger too.
 - With empty disks, an endpoint's flows are removed if another flow is put there and deleted while its switch, or its domain in a region, is still absent.
+  `deleteOfANewFlowRemovesNoRuleOfALateSwitch` is expected to fail. With all of the domain's switches absent, the flow stayed.
 
-**Cost of the second attempt.** A new deployment on switches with an earlier one's flows waits for a restore. A domain that lies at its first contact with a new deployment can make its region wait so.
+**Cost of the second attempt.** A new deployment on switches with an earlier one's flows waits for a restore. A domain that lies at its first contact with a new deployment can make its region wait so (`falseFlowInTheFirstHelloDoesNotBlockTheRegion` is expected to fail).
 A region that has not read all its domains at its first session connects again for each. `ChildRecord` has a new field, and a store without it behaves as before.
 
 **Cost.** After a new generation, a child that has lost state connects a second time. With only two children, a lying one can keep the other waiting in that case until a restore.

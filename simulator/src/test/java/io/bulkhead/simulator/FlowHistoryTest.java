@@ -1,9 +1,11 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.Element;
@@ -12,19 +14,25 @@ import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowHistory;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.GetHistory;
+import io.bulkhead.protocol.OperationCommand;
 import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.RegionDrain;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.simulator.OperationsClient.Target;
 import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FlowHistoryTest {
     private final ChainFixture fixture = new ChainFixture("200 a b e");
@@ -139,6 +147,62 @@ class FlowHistoryTest {
                         ChangeCause.PATH_FAILURE,
                         ChangeCause.MAINTENANCE,
                         ChangeCause.PATH_FAILURE);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void historyHasTheCauseOfADrainInARegionWithoutASession() {
+        assertThat(readCauseOfRegionDrain(Group.Fault.ISOLATE)).isEqualTo(ChangeCause.MAINTENANCE);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void historyHasTheCauseOfADrainInARegionDuringARestartOfTheParent() {
+        assertThat(readCauseOfRegionDrain(Group.Fault.KILL)).isEqualTo(ChangeCause.MAINTENANCE);
+    }
+
+    @Test
+    void historyHasTheCauseOfADrainInARegionWithASession() {
+        assertThat(readCauseOfRegionDrain(null)).isEqualTo(ChangeCause.MAINTENANCE);
+    }
+
+    /** When the region receives the drain, the top group loses its connections and has {@code fault} for 5 s. */
+    private static ChangeCause readCauseOfRegionDrain(Group.@Nullable Fault fault) {
+        ChainFixture chain = new ChainFixture(
+                Conditions.FAST, Map.of("a", "west", "b", "west", "c", "west", "e", "east"), "200 a b e", "400 a c b");
+        FlowSpec flow = chain.putFlow(chain.createFlow("a", "b"), 2_000);
+        checkState(chain.isForwarding(flow) && !chain.isRoutedThrough(flow, "c"));
+        Group parent = chain.cluster.getGroup(Network.PARENT_GROUP);
+        ScriptedLiar.Script script = chain.liar.getScript("west");
+        script.commandFilter = commands -> {
+            if (fault != null && commands.getDecisionsCount() > 0) {
+                script.commandFilter = UnaryOperator.identity();
+                parent.injectFault(fault, 5_000 * ChainFixture.MS, true);
+                parent.closeConnections();
+            }
+            return commands;
+        };
+
+        Target target =
+                new Target(Element.Kind.LINK, chain.getWire("a-b").link().id(), null);
+        RegionDrain.Builder drain =
+                RegionDrain.newBuilder().setRegion("west").setChange(OperationsClient.createChange(target, true));
+        chain.cluster
+                .getOperator()
+                .sendRequest(
+                        GatewayMessage.newBuilder()
+                                .setCommand(OperationCommand.newBuilder().setSetRegionDrain(drain)),
+                        reply -> {});
+        chain.runForMs(4_000);
+        checkState(chain.isRoutedThrough(flow, "c"));
+        checkState(parent.hasReachableLeader() == (fault == null));
+        chain.runForMs(10_000);
+
+        List<FlowHistory.Entry> entries = readHistory(chain.cluster, chain.scheduler, flow).getEntriesList().stream()
+                .filter(entry -> entry.getState() == FlowState.INSTALLED)
+                .toList();
+        checkState(entries.size() == 2, "expected the installation and one move, but got %s", entries);
+        return entries.get(1).getCause();
     }
 
     private FlowHistory readHistory(FlowSpec flow) {

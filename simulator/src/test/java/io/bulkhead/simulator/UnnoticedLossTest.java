@@ -9,6 +9,8 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.StaleWelcome;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Conditions;
@@ -101,6 +103,71 @@ class UnnoticedLossTest {
         chain.runForMs(20_000);
 
         assertThat(chain.isForwarding(flow)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void deleteOfANewFlowRemovesNoRuleOfALateSwitch() {
+        assertThat(isOldFlowForwardingAfterNewFlow(true)).isTrue();
+    }
+
+    @Test
+    void newFlowRemovesNoRuleOfALateSwitch() {
+        assertThat(isOldFlowForwardingAfterNewFlow(false)).isTrue();
+    }
+
+    /** Every group loses its disks, and the old flow's source switch reconnects after a new flow is put at the same endpoint. */
+    private boolean isOldFlowForwardingAfterNewFlow(boolean deletesNewFlow) {
+        FlowSpec oldFlow = fixture.putFlow(fixture.createFlow("a", "a"), 2_000);
+        Host sourceSwitch = fixture.fabric.getDomainSwitches("a").get(0).getHost();
+        sourceSwitch.setIsolated(true);
+        fixture.cluster.getGroups().forEach(group -> group.loseDisks(false, SECOND_NS));
+        fixture.runForMs(20_000);
+        FlowSpec newFlow = fixture.putFlow(fixture.createFlow("a", "a"), 5_000);
+        if (deletesNewFlow) {
+            fixture.deleteFlow(newFlow, 5_000);
+        }
+        checkState(fixture.isForwarding(oldFlow));
+
+        sourceSwitch.setIsolated(false);
+        fixture.runForMs(20_000);
+        return fixture.isForwarding(oldFlow);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void falseFlowInTheFirstHelloDoesNotBlockTheRegion() {
+        assertThat(isNewDeploymentForwarding(true)).isTrue();
+    }
+
+    @Test
+    void honestFirstHelloDoesNotBlockTheRegion() {
+        assertThat(isNewDeploymentForwarding(false)).isTrue();
+    }
+
+    /** Starts every group with empty disks on switches without flows, and puts a flow that does not cross domain a. */
+    private static boolean isNewDeploymentForwarding(boolean listsFalseFlow) {
+        ChainFixture chain = createChain(true);
+        Ingress falseFlow = Ingress.newBuilder()
+                .setFlowKey(1L << 62)
+                .setSpec(chain.createFlow("a", "a"))
+                .build();
+        if (listsFalseFlow) {
+            chain.liar.getScript("a").helloFilter = message -> {
+                ChildMessage.Builder forged = message.toBuilder();
+                Hello.Builder hello = forged.getHelloBuilder().addAdoptedFlows(falseFlow);
+                hello.getReportBuilder().addIngressesBuilder().setFlowKey(falseFlow.getFlowKey());
+                if (hello.hasSurvey()) {
+                    hello.getSurveyBuilder().addFlowsBuilder().setRequest(falseFlow);
+                }
+                return forged.build();
+            };
+        }
+        chain.cluster.getGroups().forEach(group -> group.loseDisks(false, SECOND_NS));
+        chain.runForMs(15_000);
+
+        FlowSpec flow = chain.putFlow(chain.createFlow("b", "c"), 30_000);
+        return chain.isForwarding(flow);
     }
 
     /** The region's first Hello lists everything as unread, and its old disks have a flow and hops that were removed since. */

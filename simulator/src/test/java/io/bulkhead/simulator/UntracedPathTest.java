@@ -26,15 +26,18 @@ import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.Walk;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains, diversity groups and pinned flows beside paths that their group does not know, or knows only in part. */
 class UntracedPathTest {
@@ -229,6 +232,121 @@ class UntracedPathTest {
 
         scheduler.runFor(20 * SECOND_NS);
         assertThat(simulation.getOperator().findState(local.getId())).isEqualTo(FlowState.INSTALLED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void memberLeavesASharedSrlgAfterAFailoverDuringItsRepair() {
+        assertMemberLeavesSharedSrlg(true);
+    }
+
+    @Test
+    void repairedMemberLeavesASharedSrlgAfterAFailover() {
+        assertMemberLeavesSharedSrlg(false);
+    }
+
+    /** The first member is repaired into the SRLG that the second has entered since the backup, while domain b is absent. */
+    private void assertMemberLeavesSharedSrlg(boolean isFailoverDuringRepair) {
+        String firstCut = addLink(source.get(0), destination, 100);
+        String firstShared = addLink(source.get(0), destination, 200, "duct");
+        String disjoint = addLink(source.get(0), destination, 300);
+        String secondCut = addLink(transit, destination, 100);
+        String secondShared = addLink(transit, destination, 200, "duct");
+        // Without the checker, whose Violation is an AssertionError too.
+        ScriptedLiar wrapper = new ScriptedLiar();
+        Fabric fabric = new Fabric(scheduler, builder.build());
+        Cluster cluster = new Cluster(scheduler, fabric, Map.of(), wrapper, ParentMode.MODEL);
+        Group parent = cluster.getGroup(Network.PARENT_GROUP);
+        FlowSpec first = createSpec(1).setDiversityGroup("group").build();
+        FlowSpec second = createSpec(2)
+                .setSource(getEndpointId("b", 0))
+                .setDiversityGroup("group")
+                .build();
+        for (FlowSpec flow : List.of(first, second)) {
+            cluster.getOperator().putFlow(flow);
+            scheduler.runFor(6 * SECOND_NS);
+        }
+        parent.saveBackup();
+        fabric.setLinkCut(secondCut, true, 0);
+        scheduler.runFor(6 * SECOND_NS);
+        cluster.getGroup("b").injectFault(Group.Fault.KILL, 35 * SECOND_NS, true);
+        parent.restoreBackup(SECOND_NS);
+        scheduler.runFor(15 * SECOND_NS);
+        long restoredTerm = cluster.getOperator().getLeadership().getTerm();
+
+        ScriptedLiar.Script script = wrapper.getScript("a");
+        script.commandFilter = commands -> {
+            if (isFailoverDuringRepair && commands.getIngressesCount() > 0) {
+                script.commandFilter = UnaryOperator.identity();
+                parent.injectFault(Group.Fault.KILL, SECOND_NS, false);
+            }
+            return commands;
+        };
+        fabric.setLinkCut(firstCut, true, 0);
+        scheduler.runFor(5 * SECOND_NS);
+        if (!isFailoverDuringRepair) {
+            parent.injectFault(Group.Fault.KILL, SECOND_NS, false);
+        }
+        scheduler.runFor(5 * SECOND_NS);
+        checkState(cluster.getOperator().getLeadership().getTerm() > restoredTerm);
+        checkState(listActiveLinks(fabric, first).equals(List.of(firstShared)));
+        scheduler.runFor(60 * SECOND_NS);
+
+        checkState(listActiveLinks(fabric, second).equals(List.of(secondShared)));
+        assertThat(listActiveLinks(fabric, first)).containsExactly(disjoint);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void pinnedMemberGetsAPathWhileTheSourceOfAnotherIsAbsent() {
+        assertThat(isMemberForwardingAfterRestore(true, true)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void newMemberGetsAPathWhileTheSourceOfAnotherIsAbsent() {
+        assertThat(isMemberForwardingAfterRestore(false, true)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pinnedOrNewMemberGetsAPathAfterARestore(boolean isPinned) {
+        assertThat(isMemberForwardingAfterRestore(isPinned, false)).isTrue();
+    }
+
+    /** After the restore, a pinned member's only link fails and recovers, or a new member is put. */
+    private boolean isMemberForwardingAfterRestore(boolean isPinned, boolean isOtherSourceAbsent) {
+        String link = addLink(source.get(0), destination, 100);
+        addLink(transit, destination, 100);
+        // Without the checker, whose Violation is an AssertionError too.
+        Fabric fabric = new Fabric(scheduler, builder.build());
+        Cluster cluster = new Cluster(scheduler, fabric, Map.of(), DomainWrapper.NONE, ParentMode.MODEL);
+        FlowSpec member =
+                createSpec(1).setPinned(isPinned).setDiversityGroup("group").build();
+        FlowSpec other = createSpec(2)
+                .setSource(getEndpointId("b", 0))
+                .setDiversityGroup("group")
+                .build();
+        for (FlowSpec flow : isPinned ? List.of(other, member) : List.of(other)) {
+            cluster.getOperator().putFlow(flow);
+            scheduler.runFor(6 * SECOND_NS);
+            checkState(cluster.getOperator().findState(flow.getId()) == FlowState.INSTALLED);
+        }
+        cluster.getGroup(Network.PARENT_GROUP).saveBackup();
+        cluster.getGroup("b").injectFault(Group.Fault.KILL, (isOtherSourceAbsent ? 200 : 5) * SECOND_NS, true);
+        cluster.getGroup(Network.PARENT_GROUP).restoreBackup(SECOND_NS);
+        scheduler.runFor(15 * SECOND_NS);
+
+        if (isPinned) {
+            fabric.setLinkCut(link, true, 0);
+            scheduler.runFor(6 * SECOND_NS);
+            fabric.setLinkCut(link, false, 0);
+        } else {
+            cluster.getOperator().putFlow(member);
+        }
+        scheduler.runFor(60 * SECOND_NS);
+        Walk walk = fabric.walkTables(FlowKey.of(member), false);
+        return walk != null && walk.isComplete();
     }
 
     /** After the backup, the second member moves into the SRLG of the first one's shortest alternative. */
