@@ -28,3 +28,6 @@ an urgent flow that crosses it. Members of groups now use the budget. Nothing wa
 
 **Expected to fail:** `PlanWeaknessTest.invalidatedEntryOfAnUrgentFlowWithholdsNoEntryOfABystander`.
 None of ten bystanders is activated. All are without the lie, or if the liar's flow has their priority.
+
+**A regression.** The plans of the parent's warm-up are small, so most of their entries were withheld, and `ParentWarmUpTest` counted 397 commits instead of 1,962.
+The limit is now in `Settings`, and the warm-up withholds none, as a large plan does.

@@ -83,6 +83,8 @@ Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 
 ## Tests
 
+- `ReplicaTest.closedConnectionEndsATermWithoutATimeout` failed once, at a load average of 98: no leader followed within 30 s. Its election timeout is an hour. It is not traced.
+- No test has a lying leader that omits steps and raises the children's lag.
 - The tests for meters, queues, certificates, lost state, and the parent's floods, alarms, restarts and restores were seen failing only with the fix disabled.
 - On two slow shared vCPUs, three tests of `LabIT` end with flows still pending. They pass on two vCPUs that run nothing else.
 - Nobody has reviewed the deletion of the detector of delayed searches.

@@ -15,6 +15,7 @@ package io.bulkhead.controller;
  * @param maxRetryCount most retries fail again, so only this many are in progress at a time
  * @param planEntriesPerFlow the budget of all contingency plans together, unless the inventory has one
  * @param minPlannedFlowCount a risk with fewer flows is negotiated in a few rounds, and gets no plan
+ * @param maxWithheldEntryCount entries yield to a more urgent flow and are negotiated, which would take seconds for more than this
  */
 public record Settings(
         long drainNs,
@@ -27,13 +28,18 @@ public record Settings(
         int maxStartsPerStep,
         int maxRetryCount,
         int planEntriesPerFlow,
-        int minPlannedFlowCount) {
+        int minPlannedFlowCount,
+        int maxWithheldEntryCount) {
     private static final long MS = 1_000_000;
 
-    public static final Settings DEFAULTS =
-            new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 2_000, 4_096, 512, 3, 50);
+    public static final Settings DEFAULTS = new Settings(
+            100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 2_000, 4_096, 512, 3, 50, 1_024);
 
     public Settings withPlans(int entriesPerFlow, int minFlowCount) {
+        return withPlans(entriesPerFlow, minFlowCount, maxWithheldEntryCount);
+    }
+
+    public Settings withPlans(int entriesPerFlow, int minFlowCount, int maxWithheldCount) {
         return new Settings(
                 drainNs,
                 coalesceNs,
@@ -45,6 +51,7 @@ public record Settings(
                 maxStartsPerStep,
                 maxRetryCount,
                 entriesPerFlow,
-                minFlowCount);
+                minFlowCount,
+                maxWithheldCount);
     }
 }

@@ -45,7 +45,8 @@ final class RandomConditions {
                 drawCount(defaults.maxStartsPerStep()),
                 drawCount(defaults.maxRetryCount()),
                 Settings.DEFAULTS.planEntriesPerFlow(),
-                1);
+                1,
+                defaults.maxWithheldEntryCount());
     }
 
     private DomainSettings drawDomainSettings() {

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which entries of a plan fire for the failures reported so far, and fit the real boundary links. It changes nothing. */
 final class Admission {
-    /** Withheld entries are negotiated after the cut, which would take seconds for those of a large plan. */
-    private static final int MAX_WITHHELD_COUNT = 1_024;
-
     /** The entries of which every broken path was reported by a domain on it. */
     final BitSet triggeredSlots;
 
@@ -91,19 +88,20 @@ final class Admission {
                 admitEntry(slot);
             }
         }
-        withholdLessUrgentEntries(plan.overlay, unplannedFlows);
+        withholdLessUrgentEntries(
+                plan.overlay, unplannedFlows, parent.getSettings().maxWithheldEntryCount());
         activates = createActivates();
     }
 
     /** An activation precedes every negotiation, so it must not take capacity that a more urgent flow may need. */
-    private void withholdLessUrgentEntries(Overlay overlay, Stream<Flow> unplannedFlows) {
+    private void withholdLessUrgentEntries(Overlay overlay, Stream<Flow> unplannedFlows, int maxCount) {
         int rank = entries.findMinRank(findUncoveredSlots());
-        if (entries.findSlotsAfterRank(admittedSlots, rank).cardinality() > MAX_WITHHELD_COUNT) {
+        if (entries.findSlotsAfterRank(admittedSlots, rank).cardinality() > maxCount) {
             return;
         }
         rank = unplannedFlows.mapToInt(flow -> computeRank(overlay, flow)).reduce(rank, Math::min);
         BitSet withheldSlots = entries.findSlotsAfterRank(admittedSlots, rank);
-        if (withheldSlots.isEmpty() || withheldSlots.cardinality() > MAX_WITHHELD_COUNT) {
+        if (withheldSlots.isEmpty() || withheldSlots.cardinality() > maxCount) {
             return;
         }
         withheldSlots.stream().forEach(slot -> {
