@@ -65,12 +65,17 @@ final class PlanFixture implements DomainWrapper {
 
     /** The capacities are those of the link inside c, and of the link c-e. */
     PlanFixture(long seed, int interiorKbps, int boundaryKbps, int planEntriesPerFlow) {
+        this(seed, interiorKbps, boundaryKbps, planEntriesPerFlow, "bcd");
+    }
+
+    /** @param transitOrder the IDs of the three transit domains, by increasing latency */
+    PlanFixture(long seed, int interiorKbps, int boundaryKbps, int planEntriesPerFlow, String transitOrder) {
         NetworkBuilder builder = new NetworkBuilder();
         Map<String, List<Switch>> domains = new HashMap<>();
         for (String id : List.of("a", "f", "e", "b", "c", "d")) {
             List<Switch> switches = builder.addDomain(id, 2);
             domains.put(id, switches);
-            int latencyUs = 100 + 500 * ("bcd".indexOf(id) + 1);
+            int latencyUs = 100 + 500 * (transitOrder.indexOf(id) + 1);
             int capacityKbps = id.equals("c") ? interiorKbps : WIDE_KBPS;
             linkIds.put(id, builder.addLink(switches.get(0), switches.get(1), latencyUs, capacityKbps, List.of()));
         }

@@ -13,6 +13,7 @@ import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
 import io.bulkhead.protocol.Scope;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The progress of drains, and the assessment of cuts, in a group that may have lost state and has started no recovery. */
 class UnconfirmedLogTest {
@@ -105,6 +107,37 @@ class UnconfirmedLogTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void linkBetweenUnreadSwitchesIsUnconfirmedWhenEveryGroupHasOldDisks() {
+        loseFlowWithOldDisks(listLinkEnds("a-b"));
+
+        assertUnconfirmed(createLink("a-b"));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowStaysWhenItsSwitchesReconnectToGroupsWithOldDisks() {
+        FlowSpec flow = loseFlowWithOldDisks(listLinkEnds("a-b"));
+
+        setSwitchesIsolated(false);
+        chain.runForMs(15_000);
+
+        assertThat(chain.isForwarding(flow)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oldDisksAreDetectedWithNoSwitchOrEverySwitchIsolated(boolean isEverySwitchIsolated) {
+        FlowSpec flow = loseFlowWithOldDisks(isEverySwitchIsolated ? List.copyOf(chain.fabric.getSwitches()) : List.of());
+        assertUnconfirmed(createLink("a-b"));
+
+        setSwitchesIsolated(false);
+        chain.runForMs(15_000);
+
+        assertThat(chain.isForwarding(flow)).isTrue();
+    }
+
+    @Test
     void absentDomainBlocksOnlyItsOwnDrainAfterAFailover() {
         chain.putFlow(chain.createFlow("a", "d"), 2_000);
         stopGroups("b");
@@ -119,6 +152,23 @@ class UnconfirmedLogTest {
         assertUnconfirmed(createDomain("b"));
         chain.runForMs(60_000);
         assertConfirmed(createDomain("b"));
+    }
+
+    /** Returns a flow that forwards on the link a-b, and that no group's log contains. */
+    private FlowSpec loseFlowWithOldDisks(List<SwitchNode> isolatedSwitches) {
+        chain.runForMs(5_000);
+        chain.cluster.getGroups().forEach(Group::saveBackup);
+        FlowSpec flow = chain.putFlow(chain.createFlow("a", "b"), 2_000);
+
+        isolatedSwitches.forEach(node -> node.getHost().setIsolated(true));
+        chain.cluster.getGroups().forEach(group -> group.loseDisks(true, SECOND_NS));
+        chain.runForMs(15_000);
+        checkState(chain.isForwarding(flow));
+        return flow;
+    }
+
+    private List<SwitchNode> listLinkEnds(String name) {
+        return List.of(chain.getWire(name).from(), chain.getWire(name).to());
     }
 
     private static ChainFixture createChain(Map<String, String> regionIds) {
