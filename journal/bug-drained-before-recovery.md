@@ -22,6 +22,7 @@ or keeps hops that exceed the log. Under a top group whose log began empty, neit
 **Cost.** A new leader cannot tell old disks from intact ones. If a domain has been absent since the election, its own drain stays `draining`, and the what-if of its failure gets 503.
 So do a link between two such domains, and a shared SRLG with such a link. The known flows still move. No message or format changed.
 
-**Limit, by reading.** If the group and both ends of a link all have old disks, and the switches of both ends are disconnected, nothing shows the loss.
+**Limit.** If the group and both ends of a link all have old disks, and the switches at both ends are disconnected, nothing shows the loss.
+It [reproduces in the simulator](bug-old-disks-behind-disconnected-switches.md) if the domains' other switches are connected.
 
-**Test.** `UnconfirmedLogTest`: all 11 cases fail without the fix.
+**Test.** `UnconfirmedLogTest`: the 11 cases that came with the fix fail without it.

@@ -68,3 +68,17 @@ A model-made review of a8659207 to 6ecb48e6, by a model that wrote none of the c
 
 **Open limits that had no row** in the README now have one. They come from reading the journal, were not reproduced, and have no test yet.
 The bound of [32 searches](bug-full-label-table-refusal.md) got none, since no network is known to exceed it.
+
+## A fourth review
+
+A model-made review of d2027696 to 1f61cd71, by a model that wrote none of the changes. It read the diff, and ran none of these tests. Each is as strict as before, and no checker changed.
+
+| Test | Verdict |
+| --- | --- |
+| `InteriorVerificationTest.flowsStayOnADisconnectedSwitchWithoutALoopbackEntry` | Its set-up moved to a helper, with the same table, label and order. One `assertThat` there became a `checkState` of the same condition, which still fails the test. |
+| `LiarReleaseTest.deniedPathForwardsUntilItsReplacement` | The same network, samples and 5 s, and still no outage. The new delay of the transit domain's reports is 0 ms in this case. |
+| `RefusalRetryTest`, `RandomConditions` | They pass the new setting `maxWithheldEntryCount` as 1,024, the former constant. No random draw was added. |
+| `LiarRecoveryTest.overbookLink` | It only gained lines, but they change the timing of two tests that had [failed in their set-up](bug-nested-region-timeout.md). The liar now replies once it has both Reserves. The link is still overbooked by the same flows within the same 200 ms, and the assertions are the same. |
+| `ParentWarmUpTest` | Unchanged. It passes again because the product's warm-up now [withholds no entry](bug-plan-overtakes-urgent-flow.md), so the warm-up does not exercise a withholding. |
+
+The other test files only gained cases and their helpers.

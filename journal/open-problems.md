@@ -39,12 +39,14 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A false refusal is possible [beside an overloaded region](bug-refusals-of-slow-or-orphaned-region.md), and for the capacity of failed transit routes while the top group is down.
 - A flow that moves counts twice on a port with [stale paths](bug-stale-path-closes-port.md).
 - A large plan [precedes an urgent flow](bug-plan-overtakes-urgent-flow.md) for which it has no path.
+- A plan of any size precedes an urgent flow [whose planned detour fails too](bug-plan-overtakes-flow-with-failed-detour.md).
 - A region's repairs do not wait for [more urgent ones](bug-repair-order.md) of the top group on the links inside a domain.
 - With three tiers and disk losses made frequent, 1 of 10,000 seeds failed. A region with old disks reported an obsolete refusal before it noticed
   its loss, and the top group then replaced a healthy path. See [Lost state](lost-state.md).
 - Five seeds with lost disks ended with an overbooked link or an excess reservation, and no longer replay. [One cause](bug-overbooked-link-after-recovery.md) of that symptom is fixed. In another seed, a flow that delivered nothing
   stayed for 30 s on a region's child with `session_flap`.
 - If the top group and every child return with old disks, and all later flows are local, [nothing shows the loss](bug-unnoticed-parent-loss.md).
+  Nor does anything if those flows' [switches are disconnected](bug-old-disks-behind-disconnected-switches.md): their links show `drained`, and the flows are removed later.
 
 Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 

@@ -128,7 +128,8 @@ class UnconfirmedLogTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void oldDisksAreDetectedWithNoSwitchOrEverySwitchIsolated(boolean isEverySwitchIsolated) {
-        FlowSpec flow = loseFlowWithOldDisks(isEverySwitchIsolated ? List.copyOf(chain.fabric.getSwitches()) : List.of());
+        FlowSpec flow =
+                loseFlowWithOldDisks(isEverySwitchIsolated ? List.copyOf(chain.fabric.getSwitches()) : List.of());
         assertUnconfirmed(createLink("a-b"));
 
         setSwitchesIsolated(false);
