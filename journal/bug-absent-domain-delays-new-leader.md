@@ -8,6 +8,7 @@ Fixed for the group that plans the flow.
 - **Fix:** updates start once at most a quarter of the children, or one, are absent, and none has arrived for 50 ms. A flow that finds no path is not refused, but waits for the end of
   the warm-up. Reductions of hops wait as before; an update changes only routes of its own source, which has accepted the log. A recovery keeps the whole warm-up.
 - **Cost:** a flow that is placed while a child is more than 50 ms late can get a longer path, as at any other time when that child is absent.
+  Less urgent updates [still wait](bug-warm-up-overtakes-urgent-flow.md) for a flow that needs the absent child.
 - **Tests:** `BystanderTest.absentDomainDelaysNoUpdateOfANewLeader` and `newLeaderRefusesNoFlowThatNeedsALateDomain`.
 
 **Still open.** A region's new leader sends its Hello only after its warm-up, since its parent would refuse the flows that need a late domain. It cannot tell the parent

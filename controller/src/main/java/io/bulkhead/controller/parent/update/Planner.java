@@ -58,6 +58,7 @@ final class Planner implements Negotiator.Listener<Update> {
         if (deferredFlows != null) {
             deferredFlows.forEach(context.schedule::scheduleFlow);
             deferredFlows = null;
+            context.queue.endWarmUp();
         }
     }
 
@@ -71,11 +72,19 @@ final class Planner implements Negotiator.Listener<Update> {
             if (flow == null) {
                 return false;
             }
-            if (refusals.admitEndpoints(flow, nowNs) && refusals.admitToSource(flow, nowNs)) {
+            if (deferredFlows != null && !hasAvailableEndDomains(flow)) {
+                // A postponed flow would return to the queue after the less urgent ones have started.
+                deferredFlows.add(flow);
+            } else if (refusals.admitEndpoints(flow, nowNs) && refusals.admitToSource(flow, nowNs)) {
                 beginNegotiation(updates.beginUpdate(flow, nowNs));
             }
         }
         return true;
+    }
+
+    private boolean hasAvailableEndDomains(Flow flow) {
+        return context.parent.network().isAvailable(flow.source.getDomain())
+                && context.parent.network().isAvailable(flow.destination.getDomain());
     }
 
     /** Returns whether searches remain for the next step. */

@@ -10,6 +10,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The flows that wait for an update, in the order in which they get capacity: by urgency, then by priority. Of equal repairs the narrowest is first, which restores the most flows. */
@@ -42,11 +45,21 @@ final class PlanningQueue {
     /** Members of a diversity group take turns, but one that a domain stalls must not block the others. */
     private final long maxTurnWaitNs;
 
+    /**
+     * The flows that have needed an update during the warm-up, by the first queue index of a lower priority or urgency. Those queues wait,
+     * since such a flow may need a child that is late, and holds no capacity meanwhile. Null after the warm-up.
+     */
+    private @Nullable NavigableMap<Integer, ArrayDeque<Flow>> warmUpFlows = new TreeMap<>();
+
     PlanningQueue(Settings settings) {
         maxTurnWaitNs = settings.deadlineNs() / 4;
         for (int index = 0; index <= FIRST_RETRY_INDEX; index++) {
             queues.add(new ArrayDeque<>());
         }
+    }
+
+    void endWarmUp() {
+        warmUpFlows = null;
     }
 
     int getSize() {
@@ -104,7 +117,7 @@ final class PlanningQueue {
 
     @Nullable
     Flow poll(boolean includesRetries, long nowNs) {
-        int queueCount = includesRetries ? queues.size() : FIRST_RETRY_INDEX;
+        int queueCount = Math.min(includesRetries ? queues.size() : FIRST_RETRY_INDEX, findFirstBlockedIndex());
         for (int index = nonEmptyQueues.nextSetBit(0);
                 index >= 0 && index < queueCount;
                 index = nonEmptyQueues.nextSetBit(index)) {
@@ -114,12 +127,39 @@ final class PlanningQueue {
                     deferredFlows.add(flow);
                 } else if (FlowTask.of(flow).queueIndex == index) {
                     remove(flow);
+                    recordWarmUpFlow(flow);
                     return flow;
                 }
             }
             nonEmptyQueues.clear(index);
         }
         return null;
+    }
+
+    /** During the warm-up, has less urgent flows wait until {@code flow} is compliant. */
+    void recordWarmUpFlow(Flow flow) {
+        if (warmUpFlows != null) {
+            int blockedIndex = (computeIndex(flow) / BANDWIDTH_CLASS_COUNT + 1) * BANDWIDTH_CLASS_COUNT;
+            warmUpFlows
+                    .computeIfAbsent(blockedIndex, unused -> new ArrayDeque<>())
+                    .add(flow);
+        }
+    }
+
+    /** Returns the index of the first queue that waits for one of {@link #warmUpFlows} to get its paths. */
+    private int findFirstBlockedIndex() {
+        while (warmUpFlows != null && !warmUpFlows.isEmpty()) {
+            Map.Entry<Integer, ArrayDeque<Flow>> first = warmUpFlows.firstEntry();
+            Flow flow = first.getValue().peek();
+            if (flow == null) {
+                warmUpFlows.pollFirstEntry();
+            } else if (flow.isCompliant() || flow.isDeleteRequested()) {
+                first.getValue().remove();
+            } else {
+                return first.getKey();
+            }
+        }
+        return queues.size();
     }
 
     private boolean awaitsTurn(Flow flow, long nowNs) {

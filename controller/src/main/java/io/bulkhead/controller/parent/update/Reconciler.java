@@ -135,6 +135,9 @@ final class Reconciler {
             return false;
         }
         if (isAwaitingSource(flow)) {
+            if (flow.getCause() == ChangeCause.PATH_FAILURE) {
+                context.queue.recordWarmUpFlow(flow);
+            }
             awaitSource(flow, task, nowNs);
             return false;
         }
