@@ -26,3 +26,6 @@ So do a link between two such domains, and a shared SRLG with such a link. The k
 It [reproduces in the simulator](bug-old-disks-behind-disconnected-switches.md) if the domains' other switches are connected.
 
 **Test.** `UnconfirmedLogTest`: the 11 cases that came with the fix fail without it.
+
+**A regression of the fix,** found by a model-made tester: in a new deployment, a port that had never been up on a late switch kept drains unconfirmed without a bound.
+Only a port's token showed that its switch was read. A report that it is down now does too. Test: `UnconfirmedLogTest.linkThatWasNeverUpIsConfirmedOnceItsSwitchesAreRead`.

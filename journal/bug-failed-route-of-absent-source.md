@@ -29,3 +29,6 @@ The parent removes the route on a current loss of signal, and no controller can 
 **Failed attempt.** `FailureReports.applyReport` only impaired the route while its source had no session. That test passed, but the route kept its capacity, and a flow
 that does not cross the source was not repaired (`failedRouteOfAnAbsentSourceHoldsNoCapacity`). A fix must keep the route only until a flow needs its
 capacity or its entries, also a domain's local flow or a plan. That was not tried.
+
+**A gap in the fix,** found by a model-made tester: the notice went only to the route's second domain, so the source never heard it if that one was isolated too.
+It now goes to the first domain with a session. `AbsentSourceTest.isolatedSourceSelectsItsStandbyBehindAnIsolatedNeighbour` failed before.

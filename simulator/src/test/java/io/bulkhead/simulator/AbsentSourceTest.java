@@ -40,20 +40,26 @@ class AbsentSourceTest {
         "west east east east, true"
     })
     void isolatedSourceThatMissedTheNoticeSelectsItsStandby(String regions, boolean isTopGroupDown) {
-        assertStandbyIsSelected(createFlowThatMissedItsNotice(regions, isTopGroupDown));
+        assertStandbyIsSelected(createFlowThatMissedItsNotice(regions, isTopGroupDown, "a"));
+    }
+
+    @Test
+    void isolatedSourceSelectsItsStandbyBehindAnIsolatedNeighbour() {
+        assertStandbyIsSelected(createFlowThatMissedItsNotice("", false, "a", "b"));
     }
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void isolatedSourceSelectsItsStandbyAfterARestartOfTheParent() {
-        CutFlow cutFlow = createFlowThatMissedItsNotice("", false);
+        CutFlow cutFlow = createFlowThatMissedItsNotice("", false, "a");
         cutFlow.fixture().cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 1_000 * MS, true);
         cutFlow.fixture().runForMs(5_000);
 
         assertStandbyIsSelected(cutFlow);
     }
 
-    private static CutFlow createFlowThatMissedItsNotice(String regions, boolean isTopGroupDown) {
+    private static CutFlow createFlowThatMissedItsNotice(
+            String regions, boolean isTopGroupDown, String... isolatedIds) {
         String[] regionIds = regions.split(" ", -1);
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST,
@@ -69,10 +75,12 @@ class AbsentSourceTest {
                         .addDiversity(Diversity.LINK),
                 1_000);
         checkState(fixture.getRecord(flow).getPathsCount() == 2 && fixture.isRoutedThrough(flow, "c"));
-        // No replica of the source can open a session.
-        fixture.liar.getScript("a").helloFilter =
-                hello -> hello.toBuilder().clearHello().build();
-        fixture.cluster.getGroup("a").closeConnections();
+        for (String domainId : isolatedIds) {
+            // No replica of the domain can open a session.
+            fixture.liar.getScript(domainId).helloFilter =
+                    hello -> hello.toBuilder().clearHello().build();
+            fixture.cluster.getGroup(domainId).closeConnections();
+        }
         if (isTopGroupDown) {
             killGroup(fixture, Network.PARENT_GROUP);
         }

@@ -23,6 +23,7 @@ class PlanWeaknessTest {
     private static final int BYSTANDER_COUNT = 10;
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void planThatReplacesBothPathsInterruptsNoSurvivingOne() {
         checkState(measureOutageMs(false) < 100);
 

@@ -106,6 +106,20 @@ class UnconfirmedLogTest {
         List.of(createLink("c-d"), createDomain("d")).forEach(this::assertConfirmed);
     }
 
+    /** The groups are as in a new deployment. */
+    @Test
+    void linkThatWasNeverUpIsConfirmedOnceItsSwitchesAreRead() {
+        chain.cutLink("a-b");
+        listLinkEnds("a-b").forEach(node -> node.getHost().setIsolated(true));
+        chain.cluster.getGroups().forEach(group -> group.loseDisks(false, SECOND_NS));
+        chain.runForMs(15_000);
+
+        setSwitchesIsolated(false);
+        chain.runForMs(15_000);
+
+        List.of(createLink("a-b"), createDomain("a")).forEach(this::assertConfirmed);
+    }
+
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void linkBetweenUnreadSwitchesIsUnconfirmedWhenEveryGroupHasOldDisks() {

@@ -194,7 +194,7 @@ public final class AbstractNetwork {
                     "port " + Integer.toUnsignedString(link) + " is not a port of " + child.id);
         }
         ports[exit] = status;
-        if (status.getSentToken() != 0) {
+        if (status.getSentToken() != 0 || status.getDown()) {
             child.markPortRead(link);
         }
         if (isCorroborated(link)) {

@@ -109,7 +109,7 @@ public final class Contingencies {
             reports.handleReport(child, planReport);
             PlanBuilder builder = plans.findBuilder(planReport.getPlan());
             if (builder != null && builder.plan.overlay.isAttached(child.number)) {
-                handlePlanReport(child, builder, planReport, nowNs);
+                handlePlanReport(child, builder.plan, planReport, nowNs);
             }
         }
         for (PlanBuilder builder :
@@ -120,8 +120,7 @@ public final class Contingencies {
         }
     }
 
-    private void handlePlanReport(Child child, PlanBuilder builder, PlanReport report, long nowNs) {
-        Plan plan = builder.plan;
+    private void handlePlanReport(Child child, Plan plan, PlanReport report, long nowNs) {
         for (int slot : report.getInvalidSlotsList()) {
             if (slot >= 0
                     && plan.entries.liveSlots.get(slot)
@@ -131,7 +130,7 @@ public final class Contingencies {
         }
         for (Overcommitment overcommitment : report.getOvercommitmentsList()) {
             if (!plan.hasStaleEntries() && child.planScanLimit.tryAcquire(nowNs)) {
-                auditor.freeOvercommittedLegs(builder, child.number, overcommitment);
+                auditor.freeOvercommittedLegs(plan, child.number, overcommitment);
             }
         }
         try {

@@ -128,18 +128,9 @@ final class Entry {
         return !keepsSurvivor && !newPaths.isEmpty();
     }
 
-    /** Returns the survivor if the new paths replace it. */
-    @Nullable
-    Path findMovedSurvivor() {
-        return movesSurvivor() ? findSurvivor() : null;
-    }
-
-    /**
-     * Returns whether the entry only keeps others from its capacity, and its flow is negotiated after the cut. Go precedes the
-     * probe of the activated hops, so it must not move a survivor, and a group's other members may have moved since.
-     */
+    /** Returns whether the entry only keeps others from its capacity. A group's other members may move in the same cut. */
     boolean isPlaceholder() {
-        return flow.getGroup() != null || findMovedSurvivor() != null;
+        return flow.getGroup() != null;
     }
 
     List<Path> getKeptPaths() {

@@ -136,14 +136,9 @@ final class Plan {
         if (reverse != null) {
             reversePaths.forEach(path -> overlay.chargePath(reverse, path, entry.bandwidthKbps));
         }
-        chargeMovedSurvivor(entry, -1);
-    }
-
-    /** The overlay has the state after all repairs. An activation admits by the real capacity, which the survivor still has. */
-    private void chargeMovedSurvivor(Entry entry, long sign) {
-        Path survivor = entry.findMovedSurvivor();
-        if (survivor != null) {
-            chargeOldPath(survivor, sign);
+        Path survivor = entry.findSurvivor();
+        if (survivor != null && entry.movesSurvivor()) {
+            chargeOldPath(survivor, -1);
         }
     }
 
@@ -171,7 +166,6 @@ final class Plan {
         }
         entry.newPaths = List.copyOf(paths);
         entry.newRoutes = List.copyOf(routes);
-        chargeMovedSurvivor(entry, -1);
         entry.state = Entry.State.VERIFYING;
         entry.plannedNs = nowNs;
         entries.setNewRoutes(entry);
@@ -196,8 +190,7 @@ final class Plan {
         PlanCommand.Builder command = overlay.getOutbox(domain);
         entries.liveSlots.stream().mapToObj(entries::getEntry).forEach(entry -> {
             int source = entry.flow.source.getDomain();
-            List<Path> releasedPaths = entry.findMovedSurvivor() == null ? entry.brokenPaths : entry.oldPaths;
-            releasedPaths.forEach(path -> visitLegs(
+            entry.brokenPaths.forEach(path -> visitLegs(
                     source,
                     path.getRecord(),
                     domain,
@@ -338,7 +331,6 @@ final class Plan {
     private void removeEntry(Entry entry) {
         if (!isClosed) {
             entry.brokenPaths.forEach(path -> chargeOldPath(path, 1));
-            chargeMovedSurvivor(entry, 1);
             entry.newPaths.forEach(path -> overlay.chargePath(entry.flow, path, -entry.bandwidthKbps));
             overlay.getOutbox(entry.flow.source.getDomain()).addRemovedSlots(entry.slot);
         }

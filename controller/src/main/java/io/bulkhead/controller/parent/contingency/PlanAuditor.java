@@ -35,33 +35,27 @@ final class PlanAuditor {
             PlanBuilder builder = Objects.requireNonNull(Iterables.get(builders, index));
             if (builder.countUnstartedEntries() == 0 && !builder.plan.hasStaleEntries()) {
                 builder.plan.invalidateRouteIndexes(builder.plan.findAvoidedRoutes());
-                freeOvercommittedLinks(builder);
+                freeOvercommittedLinks(builder.plan);
                 builder.plan.invalidateOldRefusals(refusalCount, nowNs - MIN_REFUSAL_AGE_NS);
             }
         }
         turn &= Integer.MAX_VALUE;
     }
 
-    private static void freeOvercommittedLinks(PlanBuilder builder) {
-        Plan plan = builder.plan;
+    private static void freeOvercommittedLinks(Plan plan) {
         plan.overlay.ledger.followBase();
         long[] residualsKbps = plan.overlay.ledger.getResidualsKbps();
         for (int link = 0; link < residualsKbps.length; link++) {
             if (residualsKbps[link] < 0) {
                 int fullLink = link;
                 BitSet routes = plan.entries.findRoutes(candidate -> candidate == fullLink);
-                long creditKbps = builder.sumCreditsKbps(path ->
-                        path.route != null && (path.route.usesLink(fullLink) || path.route.usesLink(fullLink ^ 1)));
-                plan.freeCapacity(-residualsKbps[link] - creditKbps, slot -> plan.entries.hasNewRouteIn(slot, routes));
+                plan.freeCapacity(-residualsKbps[link], slot -> plan.entries.hasNewRouteIn(slot, routes));
             }
         }
     }
 
     /** The domain's word affects only entries whose new paths cross it. */
-    void freeOvercommittedLegs(PlanBuilder builder, int domain, Overcommitment overcommitment) {
-        Plan plan = builder.plan;
-        long creditKbps = builder.sumCreditsKbps(path ->
-                path.route == null ? path.flow.source.getDomain() == domain : path.route.findDomainIndex(domain) >= 0);
+    void freeOvercommittedLegs(Plan plan, int domain, Overcommitment overcommitment) {
         long[] legIds = Longs.toArray(overcommitment.getLegIdsList());
         Arrays.sort(legIds);
         LongPredicate isNamed = legId -> legId != 0 && Arrays.binarySearch(legIds, legId) >= 0;
@@ -70,7 +64,7 @@ final class PlanAuditor {
                 offset -> parent.topology().getToDomain(entries.links.getInt(offset)) == domain
                         && isNamed.test(entries.legIds.getLong(offset)));
         plan.freeCapacity(
-                overcommitment.getExcessKbps() - creditKbps,
+                overcommitment.getExcessKbps(),
                 slot -> entries.hasNewRouteIn(slot, routes)
                         || (entries.sourceDomains.getInt(slot) == domain && entries.hasNewFirstLeg(slot, isNamed)));
     }

@@ -72,9 +72,15 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
             return !hasEnded;
         }
 
+        /** A survivor that a plan moves still forwards at the commit, so only a trial may use its capacity. */
+        @Nullable
+        Path findCreditedPath() {
+            return entry.plan.overlay.isTrial ? entry.findSurvivor() : null;
+        }
+
         @Override
         protected boolean canAdmit(BoundaryLedger ledger, int[] links, boolean isReverse) {
-            Path credited = entry.findSurvivor();
+            Path credited = findCreditedPath();
             Route route = credited == null ? null : credited.route;
             return super.canAdmit(
                     ledger,
@@ -168,15 +174,6 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
 
     int getAttemptCount() {
         return attempts.size();
-    }
-
-    /** Returns the bandwidth of the matching survivors under negotiation. A hold counts in full, so it may overdraw their links by that much. */
-    long sumCreditsKbps(Predicate<Path> isMatching) {
-        return attempts.stream()
-                .map(attempt -> attempt.entry.findSurvivor())
-                .filter(survivor -> survivor != null && isMatching.test(survivor))
-                .mapToLong(survivor -> survivor.bandwidthKbps)
-                .sum();
     }
 
     /** Returns whether the plan has an entry for every affected flow, and none waits for its first negotiation. */
@@ -311,17 +308,26 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         Path survivor = attempt.entry.findSurvivor();
         // Only its domain knows the shared SRLGs of a path that the domain placed.
         boolean keepsSurvivor = survivor != null && (survivor.isPlacedHere() || attempt.staysInterior);
-        attempt.relatedPaths = plan.getRelatedPaths(attempt.entry);
+        Path credited = attempt.findCreditedPath();
+        attempt.relatedPaths = getRelatedPaths(attempt.entry);
         Negotiation.Options options = new Negotiation.Options(
-                survivor == null ? List.of() : List.of(survivor.getRecord()),
+                credited == null ? List.of() : List.of(credited.getRecord()),
                 survivor != null && keepsSurvivor ? survivor.getRecord() : null,
                 attempt.isSinglePath,
                 avoidedDomains,
-                avoidedLinks,
-                List.of(),
-                survivor != null && FlowRules.canKeepReservations(attempt.entry.flow));
+                avoidedLinks);
         negotiator.beginNegotiation(
                 attempt, new Negotiation(attempt.entry.flow.getSpec(), options, attempt.relatedPaths));
+    }
+
+    private RelatedPaths getRelatedPaths(Entry entry) {
+        if (isTrial) {
+            return plan.getRelatedPaths(entry);
+        }
+        // The survivor is not credited, in either direction.
+        return entry.flow.getGroup() == null
+                ? RelatedPaths.NONE
+                : new RelatedPaths(List.of(), plan.getRelatedPaths(entry).groupPaths());
     }
 
     /** No hold may be released later in this step. */
@@ -343,7 +349,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         Entry entry = attempt.entry;
         if (!entry.isLive()) {
             endAttempt(attempt);
-        } else if (!attempt.relatedPaths.equals(plan.getRelatedPaths(entry))) {
+        } else if (!attempt.relatedPaths.equals(getRelatedPaths(entry))) {
             // Another member of its group has new paths.
             beginNegotiation(attempt, nowNs);
         } else if (step instanceof Step.Agreed agreed) {

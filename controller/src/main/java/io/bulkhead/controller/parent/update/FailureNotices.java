@@ -9,6 +9,7 @@ import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.UpstreamNotice;
 import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The failed routes whose sources have not acknowledged the failure. A removed route has no hop that could repeat the
- * notice, so the next domain on it is asked to, for as long as the source has no session.
+ * notice, so its first domain with a session is asked to, for as long as the source has no session.
  */
 public final class FailureNotices implements RouteTable.Listener {
     private static final long REPEAT_INTERVAL_NS = 500 * Timing.MS;
@@ -87,13 +88,20 @@ public final class FailureNotices implements RouteTable.Listener {
         for (Failure failure : failuresByLabel.values()) {
             Route route = failure.route;
             Session source = parent.children().findSession(route.getSourceDomain());
-            if (source == null && route.isRemoved() && route.links.length > 0) {
-                sendNotice(route.label, route.links[0]);
+            if (source == null && route.isRemoved()) {
+                Arrays.stream(route.links)
+                        .filter(link -> isReachable(topology.getToDomain(link)))
+                        .findFirst()
+                        .ifPresent(link -> sendNotice(route.label, link));
             } else if (source != null && source != failure.awaitedSession) {
                 // The answer to its Hello has named each failed route that it still used.
                 awaitAcknowledgement(source, failure);
             }
         }
+    }
+
+    private boolean isReachable(int domain) {
+        return domain == topology.getOutsideDomain() || parent.children().findSession(domain) != null;
     }
 
     /** In a region: passes a notice of its parent to the child that has the entry port. */
