@@ -67,6 +67,7 @@ Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 - A working path that its lying source has [denied](denied-paths.md) is removed before its replacement if that takes over 500 ms. On a slow machine that can be over 2 s after the
   release, which is a violation. One of 11 runs of `region-forge`, on a much slower machine, removed 41 paths late and ended with 633 false refusals. It is untraced.
 - A liar's [false shared SRLGs](bug-false-shared-srlg.md) can get other members of a diversity group refused.
+- A plan that [replaces both paths](bug-plan-moves-survivor.md) can interrupt a flow that had one left. It also [refuses some flows that fit](bug-plan-charges-moved-survivor-twice.md) for about 2 s.
 - A liar's interior risks [take the budget of other plans](bug-false-risks-take-budget.md).
 - A flow may not [get around a liar](bug-region-keeps-liar.md) that has several ports of a region which the flow needs. In a sweep of small three-tier networks, 5 of 4,433 flows were still down after 15 s.
 - One domain's hidden latency [makes its whole region suspect](bug-hidden-latency-blames-region.md), which diverts plans, and flows that share a port with a slow route.
@@ -93,7 +94,8 @@ Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 - At 6e3887ef, one run of `small` `domain-leader-isolate-from-parent` ended with a pending flow and 3 false refusals, and `wolders` `fiber-cut-partition` took
   413 ms against 295 without the partition. The first two runs overlapped on one machine. Neither result is traced.
 - Changes to the controllers shift the seeds' schedules, so a pinned seed soon stops replaying its fault.
-- Overloaded runs end with `flow_missing`, [probably because the final listing fails](bug-slow-large-reroutes.md). A loss is not ruled out.
+- Overloaded runs end with `flow_missing`, [probably because the final listing fails](bug-slow-large-reroutes.md). One such run of `regions-large` logged that failure.
+  A model-made tester overloaded 25,000 flows on one core for 105 s, and afterwards both gateways listed every acknowledged flow.
 - One overloaded lab run had 709 `packet_crossed_failed_link`. The lab may have applied the cut late in some partitions; that is not traced.
 - The plans' bound on the parent's heap rests on an estimate of 3.5 KiB for each entry. No run has reached the flow limit with plans.
 

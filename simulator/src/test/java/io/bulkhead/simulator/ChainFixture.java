@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -86,6 +87,18 @@ final class ChainFixture {
             ParentMode mode,
             Map<String, Integer> interiorLatenciesUs,
             String... chains) {
+        this(conditions, regionIds, extraEndpointCounts, mode, interiorLatenciesUs, unused -> {}, chains);
+    }
+
+    /** {@code beforeStart} runs before any simulated time passes. */
+    ChainFixture(
+            Conditions conditions,
+            Map<String, String> regionIds,
+            Map<String, Integer> extraEndpointCounts,
+            ParentMode mode,
+            Map<String, Integer> interiorLatenciesUs,
+            Consumer<ChainFixture> beforeStart,
+            String... chains) {
         this.interiorLatenciesUs = interiorLatenciesUs;
         scheduler.setConditions(conditions);
         NetworkBuilder builder = new NetworkBuilder();
@@ -114,6 +127,7 @@ final class ChainFixture {
         });
         fabric = new Fabric(scheduler, builder.build());
         cluster = new Cluster(scheduler, fabric, regionIds, liar, mode);
+        beforeStart.accept(this);
         runForMs(4_000);
     }
 

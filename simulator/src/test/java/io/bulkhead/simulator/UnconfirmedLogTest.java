@@ -13,6 +13,7 @@ import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
 import io.bulkhead.protocol.Scope;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
@@ -106,12 +107,20 @@ class UnconfirmedLogTest {
         List.of(createLink("c-d"), createDomain("d")).forEach(this::assertConfirmed);
     }
 
-    /** The groups are as in a new deployment. */
     @Test
     void linkThatWasNeverUpIsConfirmedOnceItsSwitchesAreRead() {
-        chain.cutLink("a-b");
-        listLinkEnds("a-b").forEach(node -> node.getHost().setIsolated(true));
-        chain.cluster.getGroups().forEach(group -> group.loseDisks(false, SECOND_NS));
+        chain = new ChainFixture(
+                Conditions.FAST,
+                Map.of(),
+                Map.of(),
+                ParentMode.MODEL,
+                Map.of(),
+                starting -> {
+                    chain = starting;
+                    chain.cutLink("a-b");
+                    listLinkEnds("a-b").forEach(node -> node.getHost().setIsolated(true));
+                },
+                "200 a b c");
         chain.runForMs(15_000);
 
         setSwitchesIsolated(false);
