@@ -215,8 +215,12 @@ class OvsDifferentialIT {
         assertThat(bridge.status).isEqualTo("ready");
         assertThat(bridge.capacity.freeSegmentCount()).isZero();
         assertThat(bridge.capacity.rejectedRules())
-                .isNotEmpty()
-                .allMatch(rule -> rule.isFull() && rule.id() instanceof RuleId.SegmentId);
+                .allMatch(rule -> rule.isFull())
+                .anyMatch(rule -> rule.id() instanceof RuleId.SegmentId)
+                // Flows are forwarded without the loopback entry, so it yields to the segments.
+                .filteredOn(rule -> !(rule.id() instanceof RuleId.SegmentId))
+                .singleElement()
+                .matches(rule -> rule.id() instanceof RuleId.LoopbackId);
 
         instance.configure(List.of(List.of("set", "Flow_Table", "labels", "flow_limit=1000")));
         bridge.runUntil(() -> bridge.capacity.equals(SwitchCapacity.UNLIMITED));
