@@ -1,6 +1,6 @@
 # Open problems
 
-What falls short today. The README's [known issues](../README.md#known-issues) list the bugs among these, each with its test. Figures from the lab are those of
+What falls short today. The README's [known issues](../README.md#known-issues) list the bugs among these, with the test of each that has one. Figures from the lab are those of
 release 0.3.0, unless they name another. All reviews named here are model-made.
 
 ## Speed
@@ -13,6 +13,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A cut while the parent is down takes 23 to 47 s at p99 (16 to 18 s for 0.2.0), and surviving standbys forward only after 2.4 s. See [its profile](bug-slow-large-reroutes.md).
   The restarted parent also runs its longer warm-up then, and its compilers have a low priority.
 - Two switches that [hang together](bug-hung-switch-delays-reroute.md) delay a reroute by 3 to 4 s.
+- A flow that ends in a [paused domain](bug-paused-endpoint-domain.md) is refused only after 3 s, and [small networks](bug-slow-reroutes-on-small.md) miss 2 s after some faults.
 - A restarted parent acknowledges changes again after about 10 s. The lab's final listing then takes a minute.
 - Slower than 0.2.0: the cut without plans (2.3 to 3.0 s, against 1.3 s), the outage with a standby (223 ms against 88) and requests while
   plans are built (188 ms against 74). The slowest flow takes 3 to 20 s.
@@ -41,20 +42,29 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A large plan [precedes an urgent flow](bug-plan-overtakes-urgent-flow.md) for which it has no path.
 - A plan of any size precedes an urgent flow [whose planned detour fails too](bug-plan-overtakes-flow-with-failed-detour.md).
 - A region's repairs do not wait for [more urgent ones](bug-repair-order.md) of the top group on the links inside a domain.
+- A flow that joins a full plan [evicts no wider one](bug-repair-order.md) of its priority.
+- Flows that fit are refused for seconds [after a cut with regions](bug-false-refusals-after-cut-with-regions.md) on an overloaded machine, and if their best path needs a new route into [a full region](bug-region-heap-entering-routes.md).
+- After a restore, a pinned or new [member of a diversity group](bug-restored-member-not-repaired.md) waits for another's absent source, and a failover forgets that a repair was provisional.
+- A lossy or slow flow can show `ok` [after a restart of the parent](bug-restart-forgets-impaired-route.md), and on a silent cut [without BFD](bug-late-interior-findings.md).
+- A batch of over 8,192 rate changes [hides meter drops](bug-rate-change-hides-meter-drops.md), and a flood of fragments [those of another port](bug-fragments-lost-while-ok.md).
+- A history [lacks the cause](bug-history-omits-childs-cause.md) of a drain in a region without a session.
+- Records of 0.3.0 lack [a first leg's latency](bug-latency-above-bound.md), and can let [two pinned members share a link](bug-group-members-share-link.md).
 - With three tiers and disk losses made frequent, 1 of 10,000 seeds failed. A region with old disks reported an obsolete refusal before it noticed
   its loss, and the top group then replaced a healthy path. See [Lost state](lost-state.md).
 - Five seeds with lost disks ended with an overbooked link or an excess reservation, and no longer replay. [One cause](bug-overbooked-link-after-recovery.md) of that symptom is fixed. In another seed, a flow that delivered nothing
   stayed for 30 s on a region's child with `session_flap`.
 - If the top group and every child return with old disks, and all later flows are local, [nothing shows the loss](bug-unnoticed-parent-loss.md).
   Nor does anything if those flows' [switches are disconnected](bug-old-disks-behind-disconnected-switches.md): their links show `drained`, and the flows are removed later.
-
-Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
+  With empty disks, [the delete of a new flow](bug-unnoticed-parent-loss.md) removes the other flows of an endpoint whose switch is absent.
 
 ## Lost packets
 
 - A host gets 225/256 of `bandwidth_kbps`, and a flow that queues for longer than the delay of its class loses packets at a meter. See [why](bug-meter-limits.md).
 - [Fragmented datagrams](bug-fragments-lost-while-ok.md) are dropped, and [unpadded frames](bug-unpadded-frames.md) can overload a link.
 - Meters round up, and no ledger reserves the excess: 1 kbit/s for each flow, and 2 kbit/s for each route.
+- A new parent generation [allows a draining path only 4 s](bug-move-drops-queued-packets.md), whatever its latency. Seen once: a restart shortened the drain of an 18 s first leg to 15 s.
+- A transit region [does not count its domains' legs](bug-long-route-refused.md) in a route's latency. No loss from that has been reproduced.
+- A table audit takes over 30 s [during reroutes](bug-foreign-entries.md), or with over 60,000 entries and meters in a domain.
 - Flows do not leave a [disconnected switch](bug-disconnected-switch-shows-ok.md) that has lost only some entries, or a cut link in an [unreachable destination](bug-unreachable-destination-shows-ok.md).
 - A [backlog](bug-backlog-taken-for-loss.md) of over 750 ms fails a new route's probe. One beyond its class's delay, or in a domain without controllers, shows as loss,
   and one at a saturated link can make an honest domain `suspect`.
@@ -72,6 +82,9 @@ Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 - A flow may not [get around a liar](bug-region-keeps-liar.md) that has several ports of a region which the flow needs. In a sweep of small three-tier networks, 5 of 4,433 flows were still down after 15 s.
 - One domain's hidden latency [makes its whole region suspect](bug-hidden-latency-blames-region.md), which diverts plans, and flows that share a port with a slow route.
 - An absent domain [delays the Hello of its region's new leader](bug-absent-domain-delays-new-leader.md). [Four flapping domains](bug-several-flapping-domains.md) delay a reroute beyond 2 s.
+- A new leader's less urgent updates [wait about 1 s](bug-warm-up-overtakes-urgent-flow.md) for a flow that needs an absent child, and all wait if over a quarter of the children are absent.
+- A liar can [have 1,024 entries of a plan withheld](bug-plan-overtakes-urgent-flow.md), and at its first contact [make its region wait for a restore](bug-unnoticed-parent-loss.md).
+- A neighbour's burst [delays its class](bug-meter-limits.md), and [changes of its rate](bug-rate-changes-refill-meters.md) give it about three bursts.
 - After a release, a region that has ignored `domain` diversity is [not found](bug-wrong-legs-after-release.md).
 - `bulkhead upgrade` is untested in an external carrier's directory. The cost of a tip's third signature, of secret probes and of the faster latency audit is not measured at full size.
 
@@ -80,7 +93,9 @@ Seen once: a parent restart shortened the drain of an 18 s first leg to 15 s.
 - Loss inside a domain is found slowly: about 1 minute at 10%, and 10 minutes at 1%.
 - The API has no conditional release, so the [console](bug-console.md) can clear evidence that arrives during its request.
 - A group waits if [the peer that recorded a stop](bug-stop-record-lost.md) crashes, and a lying parent replica can [keep a restarted one from recovering](bug-liar-blocks-recovery.md).
-- Losing the directories of the parent, of every gateway and of every child revives the tokens that were revoked after the backup.
+- Losing the directories of the parent, of every gateway and of every child [revives the tokens](bug-restore-revives-tokens.md) that were revoked after the backup. If those are only absent, such a token works until one returns.
+- `certificate sign` [signs an old request again](bug-stale-signing-requests.md).
+- A region's lost disks can [raise a quarantine's alarm again](bug-quarantine-alarm-after-lost-disks.md), if it is from 0.3.0 or was requested twice.
 - An overloaded parent [is slow](bug-overloaded-parent-stalls.md), and a listing can fail meanwhile.
 - An overloaded network [never settled](../docs/scaling.md) in release 0.2.0. Those runs were not repeated.
 
@@ -133,7 +148,7 @@ Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows w
 
 - Networks with regions, diversity groups, switches and whole domains have no plans.
 - `contingency list` shows only the eight largest interior risks of each domain. It has not been timed above 30,000 flows.
-- A pinned path returns only while the parent is up. Through a region, it returns only if it is still that region's best.
+- A pinned path returns only while the parent is up. If it was lost before an upgrade or a child's loss of disks, it [returns only if it is that child's best](bug-pinned-flow-does-not-return.md).
 
 ## Seeds, soaks and reviews
 
