@@ -61,8 +61,8 @@ A model-made review of a8659207 to 6ecb48e6, by a model that wrote none of the c
 | Promise | Change |
 | --- | --- |
 | Deleted flows are kept for the latest 100,000 deletes. | Only as many as a lower flow limit: [the heap](bug-deleted-flows-exhaust-heap.md). |
-| A leader omits steps for up to 60 ms. | Up to 2 s: [the overloaded parent](bug-overloaded-parent-stalls.md). The limits of a lying leader in `docs/security.md` and `docs/agreement.md` do not give that figure. |
-| A plan covers diverse flows. | Not those that [give up their surviving path](bug-plan-moves-survivor.md), nor up to 1,024 entries [behind a more urgent flow](bug-plan-overtakes-urgent-flow.md). |
+| A leader omits steps for up to 60 ms. | Up to 2 s: [the overloaded parent](bug-overloaded-parent-stalls.md). `docs/security.md` and `docs/agreement.md` now give that figure. |
+| A plan covers diverse flows. | Not up to 1,024 entries [behind a more urgent flow](bug-plan-overtakes-urgent-flow.md). The exception for flows that [give up their surviving path](bug-plan-moves-survivor.md) was undone. |
 | `no_path` means that no path joins the endpoints. | It includes [an unresponsive switch](bug-hung-switch-refused-as-no-path.md). Only the text changed; `docs/routing.md` already said "no usable path". |
 | A full link never blocks the move of a flow that has a reservation on it. | `docs/domain-controller.md` now states the exception for stale paths. It remains a pinned bug. |
 
