@@ -14,6 +14,8 @@ at which the copy began, as in `17-2148`, and the gateway checks that one. The J
 **Cost.** An event ID is no longer always a number. A client that resumes with `sequence` works as before.
 A stream sends at most its buffer in each round trip; its rate on a long link was not measured.
 
+**Later change.** That ID broke clients, so the second number [has moved to a field](bug-event-id-not-an-integer.md).
+
 **Remaining limit.** A copy is still reset if a flow that was deleted after its start is purged before the copy has reached that delete, which takes 10 minutes.
 
 **Tests.** `EventStreamTest.resumesFirstCopyOnAnotherGatewayAfterPurgeOfEarlierDelete`, and in `ReadOverloadTest`,

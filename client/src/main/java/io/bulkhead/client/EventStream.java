@@ -28,11 +28,14 @@ public final class EventStream implements AutoCloseable {
     private final Thread thread = new Thread(this::followEvents, "bulkhead-events");
     private volatile @Nullable Call currentCall;
     private volatile boolean closed;
-    private String lastEventId;
+    private long lastSequence;
+
+    /** The sequence at which the latest copy of all flows began, or 0. */
+    private long copySequence;
 
     EventStream(Gateways gateways, long afterSequence, FlowEventListener listener) {
         this.gateways = gateways;
-        this.lastEventId = Long.toString(afterSequence);
+        this.lastSequence = afterSequence;
         this.listener = listener;
         thread.setDaemon(true);
         thread.start();
@@ -65,9 +68,12 @@ public final class EventStream implements AutoCloseable {
     }
 
     private void readEvents(OkHttpClient client, int index) throws IOException {
-        Call call = client.newCall(gateways.createRequest(index, "/v1/events", Map.of())
+        Map<String, String> query = lastSequence > 0 && lastSequence < copySequence
+                ? Map.of("copy_sequence", Long.toString(copySequence))
+                : Map.of();
+        Call call = client.newCall(gateways.createRequest(index, "/v1/events", query)
                 .header("Accept", "text/event-stream")
-                .header("Last-Event-ID", lastEventId)
+                .header("Last-Event-ID", Long.toString(lastSequence))
                 .build());
         currentCall = call;
         if (closed) {
@@ -80,7 +86,7 @@ public final class EventStream implements AutoCloseable {
             EventSources.processResponse(response, new EventSourceListener() {
                 @Override
                 public void onEvent(EventSource source, @Nullable String id, @Nullable String type, String data) {
-                    dispatchEvent(id, type, data);
+                    dispatchEvent(type, data);
                 }
 
                 /** A broken connection is resumed. A failure to parse or handle an event would only recur. */
@@ -95,15 +101,18 @@ public final class EventStream implements AutoCloseable {
         }
     }
 
-    private void dispatchEvent(@Nullable String id, @Nullable String type, String data) {
-        if (id != null) {
-            lastEventId = id;
-        }
+    private void dispatchEvent(@Nullable String type, String data) {
         if ("reset".equals(type)) {
+            lastSequence = 0;
             listener.onReset();
         } else if ("flow".equals(type)) {
             try {
                 FlowEvent event = EVENT_READER.readValue(data);
+                if (lastSequence == 0) {
+                    copySequence =
+                            EVENT_READER.readTree(data).path("copy_sequence").asLong();
+                }
+                lastSequence = event.sequence();
                 listener.onEvent(event);
             } catch (JsonProcessingException e) {
                 throw new UncheckedIOException(e);

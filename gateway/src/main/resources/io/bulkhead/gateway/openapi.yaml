@@ -151,6 +151,10 @@ paths:
           in: query
           schema: {type: integer, format: int64, minimum: 0}
           description: Starts after this event, instead of now. 0 starts with the latest event of every flow.
+        - name: copy_sequence
+          in: query
+          schema: {type: integer, format: int64, minimum: 0}
+          description: The `copy_sequence` of the last event received, if it had one. Without it, an interrupted copy can get `reset`.
       responses:
         "200":
           description: The stream.
@@ -687,6 +691,7 @@ components:
         health: {$ref: "#/components/schemas/FlowHealth"}
         health_cause: {$ref: "#/components/schemas/HealthCause"}
         cause: {$ref: "#/components/schemas/ChangeCause"}
+        copy_sequence: {type: integer, format: int64, description: "During a copy of all flows, the sequence at which the copy began."}
 
     FlowHistory:
       type: object

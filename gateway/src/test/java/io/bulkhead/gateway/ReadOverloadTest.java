@@ -56,16 +56,35 @@ class ReadOverloadTest extends GatewayTestBase {
     @Test
     void resetsResumedFirstCopyAfterPurgeOfLaterDelete() throws Exception {
         List<String> ids = cluster.putFlows(2);
-        assertThat(readField(sendRequest("/v1/events?after=0"), "id")).isEqualTo("1-2");
-        String header = "Last-Event-ID: 1-2\r\n";
-        assertThat(readField(sendRequest(openConnection(0), "/v1/events", header), "id"))
+        BufferedReader stream = sendRequest("/v1/events?after=0");
+        assertThat(readField(stream, "id")).isEqualTo("1");
+        assertThat(readField(stream, "data")).contains("\"copy_sequence\":2");
+        String path = "/v1/events?copy_sequence=2";
+        String header = "Last-Event-ID: 1\r\n";
+        assertThat(readField(sendRequest(openConnection(0), path, header), "id"))
                 .isEqualTo("2");
 
         cluster.createClient().deleteFlow(ids.get(0));
         cluster.parent.purgeDeletedFlows();
 
-        assertThat(readField(sendRequest(openConnection(0), "/v1/events", header), "event"))
+        assertThat(readField(sendRequest(openConnection(0), path, header), "event"))
                 .isEqualTo("reset");
+        assertThat(readField(sendRequest("/v1/events?after=1"), "event")).isEqualTo("reset");
+    }
+
+    @Test
+    void endsFirstCopyWithIntegerIdThatResumesAfterPurge() throws Exception {
+        List<String> ids = cluster.putFlows(2);
+        cluster.createClient().deleteFlow(ids.get(1));
+        cluster.parent.purgeDeletedFlows();
+        BufferedReader stream = sendRequest("/v1/events?after=0");
+        assertThat(readField(stream, "id")).isEqualTo("1");
+        long lastEventId = Long.parseLong(readField(stream, "id"));
+
+        cluster.installFlows(ids.subList(0, 1));
+
+        assertThat(readField(sendRequest("/v1/events?after=" + lastEventId), "event"))
+                .isEqualTo("flow");
     }
 
     /** A page takes 13 MB. */

@@ -87,9 +87,10 @@ public final class EventStreams implements FlowMirror.Listener {
 
     private Future<?> streamEvents(ApiRequest request) {
         String lastEventId = request.findHeader("Last-Event-ID");
-        EventId afterId = lastEventId != null
-                ? EventId.parseText("Last-Event-ID", lastEventId)
-                : new EventId(request.getLongParameter("after", 0, Long.MAX_VALUE, -1), 0);
+        long afterSequence = lastEventId != null
+                ? ApiRequest.parseLong("Last-Event-ID", lastEventId, 0, Long.MAX_VALUE)
+                : request.getLongParameter("after", 0, Long.MAX_VALUE, -1);
+        long copySequence = request.getLongParameter("copy_sequence", 0, Long.MAX_VALUE, 0);
         return parent.awaitCurrentMirror()
                 .compose(unused -> request.checkRevocation())
                 .map(unused -> {
@@ -98,7 +99,7 @@ public final class EventStreams implements FlowMirror.Listener {
                                 429, "the gateway has " + MAX_SUBSCRIBER_COUNT + " event streams open");
                     }
                     if (!request.getResponse().closed()) {
-                        new Subscriber(request).start(afterId);
+                        new Subscriber(request).start(afterSequence, copySequence);
                     }
                     return null;
                 });
@@ -115,8 +116,7 @@ public final class EventStreams implements FlowMirror.Listener {
             for (FlowRecord flow : flows) {
                 RefusalReason reason = FlowView.findReason(flow);
                 FlowHealth health = FlowHealths.computeHealth(flow);
-                json.writeRaw(
-                        "id: " + new EventId(flow.getSequence(), resetSequence).formatText() + "\nevent: flow\ndata: ");
+                json.writeRaw("id: " + flow.getSequence() + "\nevent: flow\ndata: ");
                 json.writeStartObject();
                 json.writeNumberField("sequence", flow.getSequence());
                 json.writeStringField("id", flow.getSpec().getId());
@@ -127,6 +127,9 @@ public final class EventStreams implements FlowMirror.Listener {
                 json.writeStringField("health", EnumNames.formatName(health.getLevel()));
                 json.writeStringField("health_cause", FlowHealths.findCauseName(health));
                 json.writeStringField("cause", EnumNames.formatName(flow.getCause()));
+                if (flow.getSequence() < resetSequence) {
+                    json.writeNumberField("copy_sequence", resetSequence);
+                }
                 json.writeEndObject();
                 json.writeRaw("\n\n");
             }
@@ -152,8 +155,8 @@ public final class EventStreams implements FlowMirror.Listener {
             this.response = request.getResponse();
         }
 
-        /** A negative {@code afterId.sequence} starts now. */
-        void start(EventId afterId) {
+        /** A negative {@code afterSequence} starts now. {@code copySequence} is the {@code resetSequence} of an earlier stream, or 0. */
+        void start(long afterSequence, long copySequence) {
             ((ConnectionBase) request.getConnection())
                     .channel()
                     .config()
@@ -161,17 +164,20 @@ public final class EventStreams implements FlowMirror.Listener {
             subscribers.add(this);
             request.addEndHandler(() -> subscribers.remove(this));
             response.setChunked(true).putHeader("Content-Type", "text/event-stream");
-            if (afterId.sequence() < 0) {
+            if (afterSequence < 0) {
                 sequence = mirror.getSequence();
                 // An ID without data is no event, but lets the client resume if the stream ends before its first one.
                 response.write(": subscribed\nid: " + sequence + "\n\n");
-            } else if (mirror.canResume(Math.max(afterId.sequence(), afterId.resetSequence()))) {
-                sequence = afterId.sequence();
+            } else if (mirror.canResume(Math.max(afterSequence, copySequence))) {
+                sequence = afterSequence;
+                resetSequence = copySequence;
                 response.write(": subscribed\n\n");
             } else {
                 response.write("id: 0\nevent: reset\ndata: {}\n\n");
             }
-            resetSequence = sequence == 0 ? mirror.getSequence() : afterId.resetSequence();
+            if (sequence == 0) {
+                resetSequence = mirror.getSequence();
+            }
             sendEvents();
         }
 
@@ -179,6 +185,12 @@ public final class EventStreams implements FlowMirror.Listener {
             while (subscribers.contains(this) && unwrittenBytes < MAX_UNWRITTEN_BYTES && isTokenActive()) {
                 List<FlowRecord> flows = mirror.listChanges(sequence, EVENTS_PER_WRITE);
                 if (flows.isEmpty()) {
+                    if (sequence < resetSequence) {
+                        // The ID of the copy's last event may precede a purged delete or a restore, and then cannot
+                        // resume.
+                        sequence = resetSequence;
+                        writeChunk(Buffer.buffer("id: " + sequence + "\n\n"));
+                    }
                     return;
                 }
                 sequence = flows.get(flows.size() - 1).getSequence();
