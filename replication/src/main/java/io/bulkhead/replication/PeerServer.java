@@ -42,6 +42,9 @@ final class PeerServer {
     private final Queue<Socket> handshakingSockets = new ArrayDeque<>();
     private final Map<String, Socket> socketsByPeerId = new HashMap<>();
 
+    /** Also has each replaced socket whose thread has not ended. */
+    private final Map<Socket, String> peerIdsBySocket = new HashMap<>();
+
     PeerServer(ReplicaConfig config, Executor executor) throws IOException {
         this.sslContext = config.sslContext();
         this.certificate = config.certificate();
@@ -136,16 +139,20 @@ final class PeerServer {
     /** A peer has one connection, so a new one replaces any that a partition left half open. */
     private synchronized void register(String peerId, Socket socket) {
         handshakingSockets.remove(socket);
+        peerIdsBySocket.put(socket, peerId);
         Socket previous = socketsByPeerId.put(peerId, socket);
         if (previous != null) {
             PeerConnection.abort(previous);
         }
     }
 
+    /** Reports only the end of a peer's last connection: a replaced one's request may still append, and record a contact. */
     private synchronized void unregister(Socket socket, PeerService service) {
         handshakingSockets.remove(socket);
-        for (String peerId : peerIds) {
-            if (socketsByPeerId.remove(peerId, socket)) {
+        String peerId = peerIdsBySocket.remove(socket);
+        if (peerId != null) {
+            socketsByPeerId.remove(peerId, socket);
+            if (!peerIdsBySocket.containsValue(peerId)) {
                 service.onDisconnected(peerId);
             }
         }

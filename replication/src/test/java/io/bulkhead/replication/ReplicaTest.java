@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import javax.net.ssl.SSLContext;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -46,6 +47,40 @@ class ReplicaTest extends GroupFixture {
         group.awaitLeader().stop();
 
         assertThat(group.awaitTermAfter(term).log().getTerm()).isEqualTo(term + 1);
+    }
+
+    /** The leader records its stop over a second connection, which replaces the first and closes before the append ends. */
+    @Test
+    void followerLosesAStoppedLeaderWhenItsLastAppendEnds() throws Exception {
+        group.close();
+        group = new TestGroup(directory, 3, TestGroup.createTuning(Duration.ofHours(1)));
+        group.startAll();
+        group.commitValues(1);
+        TestReplica leader = group.awaitLeader();
+        TestReplica follower = group.getOthers(leader).get(0);
+        group.awaitCaughtUp(follower);
+        group.getOthers(leader).get(1).stop();
+        CompletableFuture<Void> appendStarted = new CompletableFuture<>();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        String injectionPoint = "RaftServerImpl.appendEntries";
+        CodeInjectionForTesting.put(injectionPoint, (localId, remoteId, arguments) -> {
+            appendStarted.complete(null);
+            release.join();
+            return true;
+        });
+        try {
+            var unused = group.awaitTermAfter(0).append(List.of(put(1, "slow")));
+            appendStarted.get();
+            leader.stop();
+            TestGroup.awaitCondition()
+                    .during(Duration.ofSeconds(1))
+                    .until(() -> follower.getStatus().leaderId() != null);
+        } finally {
+            CodeInjectionForTesting.remove(injectionPoint);
+            release.complete(null);
+        }
+
+        waitUntil(() -> follower.getStatus().leaderId() == null);
     }
 
     @Test
