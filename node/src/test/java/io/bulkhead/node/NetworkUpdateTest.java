@@ -120,6 +120,16 @@ final class NetworkUpdateTest {
         assertThat(readNorth(master).getLinks(0).getSharedSrlgsList()).containsExactly(0);
     }
 
+    /** An external domain's operator sees only that domain's changes. */
+    @Test
+    void domainListsAPrivateSrlgThatBecomesShared() throws IOException {
+        try (NetworkUpdate update = planUpdate(EXTRA_LINKS.formatted(2, "bridge"))) {
+            assertThat(update.getChanges().get("north"))
+                    .map(Object::toString)
+                    .containsExactly("modify setting srlg bridge (private -> shared)");
+        }
+    }
+
     @Test
     void networkOutlastsAnOlderBackupAndEmptyDisks() throws IOException {
         applyNetwork(EXTRA_LINKS.formatted(3, "duct"));

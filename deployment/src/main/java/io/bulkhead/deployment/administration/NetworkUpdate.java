@@ -192,7 +192,10 @@ public final class NetworkUpdate implements AutoCloseable {
                         running,
                         next.toBuilder().setRevision(next.getRevision() + 1).build(),
                         running.toBuilder().setRevision(next.getRevision() + 2).build()),
-                InventoryDiff.compare(running, next));
+                Stream.concat(
+                                InventoryDiff.compare(running, next).stream(),
+                                InventoryDiff.compareSrlgSharing(running, next).stream())
+                        .toList());
     }
 
     public DomainInventory fetchDomainInventory(String domain) throws IOException {

@@ -37,6 +37,17 @@ public final class InventoryDiff {
         return compare(indexElements(previous), indexElements(next));
     }
 
+    /** Lists the private SRLGs that become shared. That modifies no element, so {@link #compare} omits it. */
+    public static List<InventoryChange> compareSrlgSharing(DomainInventory previous, DomainInventory next) {
+        Set<String> ids = new TreeSet<>(
+                InventoryNumbers.indexSrlgIds(next.getSharedSrlgsList()).values());
+        ids.retainAll(previous.getPrivateSrlgsList());
+        previous.getSharedSrlgsList().forEach(srlg -> ids.remove(srlg.getId()));
+        List<InventoryChange> changes = new ArrayList<>();
+        ids.forEach(id -> compareSetting("srlg " + id, "private", "shared", changes));
+        return changes;
+    }
+
     private static List<InventoryChange> compare(Map<Key, Element> previous, Map<Key, Element> next) {
         List<InventoryChange> changes = new ArrayList<>();
         previous.forEach((key, before) -> {
