@@ -96,12 +96,13 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - Losing the directories of the parent, of every gateway and of every child [revives the tokens](bug-restore-revives-tokens.md) that were revoked after the backup. If those are only absent, such a token works until one returns.
 - `certificate sign` [signs an old request again](bug-stale-signing-requests.md).
 - A region's lost disks can [raise a quarantine's alarm again](bug-quarantine-alarm-after-lost-disks.md), if it is from 0.3.0 or was requested twice.
+- `restore` accepts [another deployment's backup](bug-restore-of-another-deployment.md), a large export can [miss a renamed flow](bug-export-misses-renamed-flow.md),
+  a [retried undrain](bug-retried-undrain-gets-404.md) can get 404, and a [very slow switch](bug-slow-switch-is-silent.md) counts as silent.
 - An overloaded parent [is slow](bug-overloaded-parent-stalls.md), and a listing can fail meanwhile.
 - An overloaded network [never settled](../docs/scaling.md) in release 0.2.0. Those runs were not repeated.
 
 ## Tests
 
-- `ReplicaTest.closedConnectionEndsATermWithoutATimeout` failed once, at a load average of 98: no leader followed within 30 s. Its election timeout is an hour. It is not traced.
 - No test has a lying leader that omits steps and raises the children's lag.
 - The tests for meters, queues, certificates, lost state, and the parent's floods, alarms, restarts and restores were seen failing only with the fix disabled.
 - On two slow shared vCPUs, three tests of `LabIT` end with flows still pending. They pass on two vCPUs that run nothing else.

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands against scripted responses, for the interleavings that a real gateway cannot be made to repeat. */
 final class ScriptedGatewayTest {
@@ -84,6 +85,20 @@ final class ScriptedGatewayTest {
         setResponses("/v1/flows", createPage(createFlow("kept", "pending", 0), createDeletingFlow("retired")));
 
         assertThat(runCommand("flow export").output()).contains("kept").doesNotContain("retired");
+    }
+
+    /** Between the two pages, flow {@code z} is deleted, and put again as {@code a}. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void exportHasAFlowThatIsRenamedBetweenItsPages() {
+        String kept = createFlow("m", "installed", 0);
+        setResponses(
+                "/v1/flows",
+                "{'flows': [" + kept + "], 'next_cursor': 'm', 'sequence': 1}",
+                "{'flows': [], 'sequence': 3}",
+                "{'flows': [" + createFlow("a", "pending", 0) + "," + kept + "], 'sequence': 3}");
+
+        assertThat(runCommand("flow export").output()).containsPattern("(?m)^[az],");
     }
 
     @ParameterizedTest

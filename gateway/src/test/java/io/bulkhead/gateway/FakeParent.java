@@ -118,6 +118,11 @@ final class FakeParent implements Environment, LeaderLog {
         sendFeed();
     }
 
+    /** Affects only later gateways. */
+    synchronized void removeBoundaryLinks() {
+        inventory = inventory.toBuilder().clearBoundaryLinks().build();
+    }
+
     /** For later gateways, makes child {@code index} a region, whose reads of drains get no reply. */
     synchronized void addSilentRegion(int index, String memberDomain) {
         ParentInventory.Builder changed = inventory.toBuilder();

@@ -1,5 +1,6 @@
 package io.bulkhead.gateway;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.gateway.TestCluster.ADMIN_TOKEN;
 import static io.bulkhead.gateway.TestCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -17,6 +18,7 @@ import java.time.Clock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The changes whose requests the parent does not see whole: interior drains and new tokens. */
 class IdempotencyKeyTest extends GatewayTestBase {
@@ -136,6 +138,18 @@ class IdempotencyKeyTest extends GatewayTestBase {
     private static long computeHash(String... lines) {
         return Long.reverseBytes(
                 Hashing.sha256().hashString(String.join("\n", lines), UTF_8).asLong());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void retriedUndrainOfARemovedLinkGetsItsFirstResponse() throws Exception {
+        String path = "/v1/drains/link/west-core";
+        checkState(cluster.send("PUT", path, "").getStatus() == 204);
+        cluster.parent.removeBoundaryLinks();
+        gatewayIndex = cluster.startGateway(Clock.systemUTC(), TIMEOUT);
+        checkState(sendWithKey("DELETE", path, "") == 204);
+
+        assertThat(sendWithKey("DELETE", path, "")).isEqualTo(204);
     }
 
     private void startDomain() throws IOException {

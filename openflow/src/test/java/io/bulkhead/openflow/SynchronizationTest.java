@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
 import org.projectfloodlight.openflow.protocol.OFFlowDeleteStrict;
@@ -340,6 +341,22 @@ class SynchronizationTest {
             replica.advanceTime(500);
             assertThat(replica.unavailableReasons).isEmpty();
             replica.connections.get(1).deliverHeldMessages(250);
+        }
+        assertThat(confirmations).containsExactly("segments");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void switchThatApplies150ChangesASecondStaysAvailable() {
+        DataPlane dataPlane = replica.startTerm(1);
+        replica.connections.get(1).pause();
+        IntStream.range(0, 600).forEach(index -> dataPlane.putSegment(1, 100 + index, NO_LABEL, 1));
+        flush(dataPlane, "segments");
+
+        for (int count = 0; count < 9; count++) {
+            replica.advanceTime(500);
+            assertThat(replica.unavailableReasons).isEmpty();
+            replica.connections.get(1).deliverHeldMessages(75);
         }
         assertThat(confirmations).containsExactly("segments");
     }
