@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The progress of drains, and the assessment of cuts, in a group that may have lost state and has started no recovery. */
 class UnconfirmedLogTest {
@@ -130,7 +129,6 @@ class UnconfirmedLogTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void linkBetweenUnreadSwitchesIsUnconfirmedWhenEveryGroupHasOldDisks() {
         loseFlowWithOldDisks(listLinkEnds("a-b"));
 
@@ -138,7 +136,6 @@ class UnconfirmedLogTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowStaysWhenItsSwitchesReconnectToGroupsWithOldDisks() {
         FlowSpec flow = loseFlowWithOldDisks(listLinkEnds("a-b"));
 

@@ -106,7 +106,6 @@ class UnnoticedLossTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void deleteOfANewFlowRemovesNoRuleOfALateSwitch() {
         assertThat(isOldFlowForwardingAfterNewFlow(true)).isTrue();
     }
@@ -215,7 +214,6 @@ class UnnoticedLossTest {
 
     /** The domain has issued the only later version. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void laterLocalFlowStaysWhenEveryGroupHasOldDisks() {
         fixture.cluster.getGroups().forEach(Group::saveBackup);
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "a"), 2_000);

@@ -164,7 +164,10 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     private void markStateLost() {
         counters.markStateLost(environment.getWallTimeMs(), environment.getRandom());
-        children.getAll().forEach(child -> records.overrideRejection(child, 0));
+        for (Child child : children.getAll()) {
+            records.overrideRejection(child, 0);
+            child.setMayHaveLaterRules(false, List.of());
+        }
     }
 
     private void startRecovery() {
@@ -339,14 +342,16 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             startRecovery();
             return;
         }
-        witnesses.recordHello(child, hello.getHasLostState());
+        boolean hasReadNoDomain = foreignRules.hasReadNoDomain(child, hello);
+        witnesses.recordHello(child, hello.getHasLostState(), hasReadNoDomain);
         if (hello.getHasLostState() && foreignRules.hasForeignRule(child, hello)) {
             // The child's word blocks only itself, so it counts as no rejection.
             awaitRestore(child);
             return;
         }
-        boolean needsWitness = hello.getHasLostState() && !isRegion() && !records.isOverridden(child);
-        if (needsWitness && foreignRules.hasLaterVersion(hello)) {
+        boolean needsWitness =
+                hello.getHasLostState() && !isRegion() && (!records.isOverridden(child) || child.mayHaveLaterRules());
+        if (needsWitness && foreignRules.hasLaterRule(child, hello)) {
             child.setAlarms(List.of(STATE_LOST));
             witnesses.recordRejection(child);
         }
@@ -354,6 +359,13 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             peer.isWaiting = true;
             hasWaitingPeers = true;
             return;
+        }
+        boolean isLogUnverified = !isRegion() && !counters.isRecovering() && !witnesses.hasAcceptingChild();
+        if (isLogUnverified && needsWitness) {
+            foreignRules.markLogUnverified();
+        } else if (isLogUnverified && hasReadNoDomain && !records.isOverridden(child)) {
+            // It must not wait, since it reports a domain that it reads only in a session.
+            child.setMayHaveLaterRules(true, List.of());
         }
         if (!engine.recovery.isActive()) {
             openSession(connection, peer, hello, nowNs);
@@ -411,6 +423,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
                 nowNs);
         LOG.info("Session with domain {} opened in its term {}", child.id, hello.getChildTerm());
         decisions.onSessionOpened(child, hello.getDecisionsList());
+        foreignRules.recordUnreadSwitches(child, hello);
         engine.onSessionOpened(child, session, hello, nowNs);
         foreignRules.onSessionOpened(child, session, hello);
         inspector.onSessionOpened(child);

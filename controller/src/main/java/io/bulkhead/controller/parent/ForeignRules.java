@@ -7,8 +7,10 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.update.EntryMatch;
 import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.UnusedElements;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.HashSet;
@@ -16,11 +18,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the rules that the top group's log cannot have sent, which alone show that every group has lost its disks. A log that
  * began empty records where it has sent nothing, and changes that record before it sends. So an intact log has no foreign rule,
- * whatever its children lose.
+ * whatever its children lose. A log that no intact child has accepted may be old, so it records its domains' unread endpoints too.
  */
 final class ForeignRules {
     private final ParentContext context;
@@ -35,6 +38,9 @@ final class ForeignRules {
         this.records = records;
         topology = context.topology();
         uncommittedCounts = new int[topology.getDomainCount()];
+        for (Child child : context.children().getAll()) {
+            child.setMayHaveLaterRules(records.getUnusedElements(child).getEndpointsCount() > 0, List.of());
+        }
         context.flows().addChangeListener(this::onFlowChanged);
     }
 
@@ -51,22 +57,68 @@ final class ForeignRules {
     }
 
     private boolean hasForeignFlow(Child child, Hello hello, Set<Integer> endpoints) {
-        Set<EntryMatch> knownMatches =
-                child.ingressFlows.stream().map(EntryMatch::new).collect(Collectors.toSet());
-        return hello.getAdoptedFlowsList().stream().anyMatch(flow -> {
+        return streamUnknownFlows(child, hello).anyMatch(flow -> {
             EndpointEntry source = topology.findEndpoint(flow.getSpec().getSource());
-            return source != null
-                    && endpoints.contains(source.getNumber())
-                    && !knownMatches.contains(new EntryMatch(flow));
+            return source != null && endpoints.contains(source.getNumber());
         });
     }
 
-    /** Returns whether a switch has a path version of this tier that the log has yet to issue, as after a return to old disks. */
-    boolean hasLaterVersion(Hello hello) {
+    private static Stream<Ingress> streamUnknownFlows(Child child, Hello hello) {
+        Set<EntryMatch> knownMatches =
+                child.ingressFlows.stream().map(EntryMatch::new).collect(Collectors.toSet());
+        return hello.getAdoptedFlowsList().stream().filter(flow -> !knownMatches.contains(new EntryMatch(flow)));
+    }
+
+    /**
+     * Returns whether a switch has a rule that is later than the log, as after a return to old disks. A log keeps a flow until
+     * its switch confirms the removal. A flow with a key of this tier comes from a region's own log, which may be the old one.
+     */
+    boolean hasLaterRule(Child child, Hello hello) {
+        return hasLaterVersion(hello)
+                || (!context.counters().isRecovering()
+                        && streamUnknownFlows(child, hello)
+                                .anyMatch(flow -> flow.getFlowKey() >= Path.getVersionBits(1)));
+    }
+
+    /** Such a region cannot have noticed that its own log is old. A log that began empty has its record instead. */
+    boolean hasReadNoDomain(Child child, Hello hello) {
+        return child.isRegion
+                && !records.getUnusedElements(child).getIsAll()
+                && hello.getUnreadEndpointsCount() > 0
+                && hello.getUnreadEndpointsCount() >= listEndpoints(child).size();
+    }
+
+    private boolean hasLaterVersion(Hello hello) {
         long lastVersion = context.counters().getLastVersion();
         return hello.getReport().getIngressesList().stream()
                 .flatMap(status -> status.getPathsList().stream())
                 .anyMatch(path -> path.getVersion() > lastVersion && path.getVersion() < Path.getVersionBits(1));
+    }
+
+    /**
+     * Precedes a session under a log that no intact child has accepted. The children that have not been read may still show that the log
+     * is old. A region's endpoints are not recorded, since one of its domains could then block it.
+     */
+    void markLogUnverified() {
+        for (Child child : context.children().getAll()) {
+            if (child.hasHadSession()) {
+                continue;
+            }
+            child.setMayHaveLaterRules(true, List.of());
+            UnusedElements unused = records.getUnusedElements(child);
+            if (!child.isRegion && !unused.getIsAll()) {
+                setUnusedElements(child, unused.toBuilder().clearEndpoints().addAllEndpoints(listEndpoints(child)));
+            }
+        }
+    }
+
+    /** Precedes the synchronization of {@code hello}, which ends the disputes of a child that has read everything. */
+    void recordUnreadSwitches(Child child, Hello hello) {
+        boolean mayHaveLaterRules =
+                child.mayHaveLaterRules() && hello.getUnreadPortsCount() + hello.getUnreadEndpointsCount() > 0;
+        child.setMayHaveLaterRules(
+                mayHaveLaterRules,
+                mayHaveLaterRules ? selectUnread(listPorts(child), hello.getUnreadPortsList()) : List.of());
     }
 
     /** Only the elements that the child has not read yet may still turn out to have a foreign rule. */
@@ -81,9 +133,9 @@ final class ForeignRules {
                         .addAllEndpoints(selectUnread(
                                 unused.getIsAll() ? listEndpoints(child) : unused.getEndpointsList(),
                                 hello.getUnreadEndpointsList())));
-        if (child.isRegion && !records.getUnusedElements(child).equals(UnusedElements.getDefaultInstance())) {
-            // Asks for a Hello once the region has read a domain, after which that domain's word cannot block the
-            // region.
+        if (child.mayHaveLaterRules()
+                || (child.isRegion && !records.getUnusedElements(child).equals(UnusedElements.getDefaultInstance()))) {
+            // Asks for a Hello after the next read, which ends the disputes, and shortens the record.
             session.getOutbox().setUnreadKbps(Math.max(1, session.getOutbox().getUnreadKbps()));
         }
     }
@@ -108,7 +160,7 @@ final class ForeignRules {
 
     /** The log recognizes the entry of a flow by its match, until it forgets the flow. */
     private void onFlowChanged(Flow flow) {
-        if (!flow.isDeleteRequested()) {
+        if (flow.getState() != FlowState.DELETED) {
             return;
         }
         for (Flow direction : flow.getDirections()) {

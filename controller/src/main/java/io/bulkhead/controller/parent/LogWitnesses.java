@@ -13,6 +13,9 @@ final class LogWitnesses {
     private final BitSet rejectingChildren = new BitSet();
     private final BitSet answeredChildren = new BitSet();
 
+    /** They have lost state, so a later Hello may only repeat the position that this leader gave them. */
+    private final BitSet staleChildren = new BitSet();
+
     LogWitnesses(int childCount) {
         this.childCount = childCount;
     }
@@ -23,17 +26,23 @@ final class LogWitnesses {
         acceptingChildren.clear(child.number);
     }
 
-    void recordHello(Child child, boolean hasLostState) {
+    void recordHello(Child child, boolean hasLostState, boolean hasReadNoDomain) {
         answeredChildren.set(child.number);
         rejectingChildren.clear(child.number);
-        if (!hasLostState) {
+        if (hasLostState) {
+            staleChildren.set(child.number);
+        } else if (!hasReadNoDomain && (!staleChildren.get(child.number) || hasAcceptingChild())) {
             acceptingChildren.set(child.number);
         }
+    }
+
+    boolean hasAcceptingChild() {
+        return !acceptingChildren.isEmpty();
     }
 
     /** With no witness after the warm-up, the network is either new or has lost all state, which look alike. */
     boolean isLogAccepted(boolean isWarmingUp) {
         return acceptingChildren.cardinality() >= rejectingChildren.cardinality()
-                && (!acceptingChildren.isEmpty() || !isWarmingUp || answeredChildren.cardinality() == childCount);
+                && (hasAcceptingChild() || !isWarmingUp || answeredChildren.cardinality() == childCount);
     }
 }

@@ -14,6 +14,7 @@ import io.bulkhead.routing.BoundaryTopology;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One domain or region below this parent, across its sessions. */
@@ -56,6 +57,8 @@ public final class Child {
     private final BitSet readPorts = new BitSet();
 
     private List<Integer> unusedPorts = List.of();
+    private List<Integer> unverifiedPorts = List.of();
+    private boolean mayHaveLaterRules;
     private @Nullable Session session;
 
     private boolean hasHadSession;
@@ -118,12 +121,7 @@ public final class Child {
         hasRejectedLog = true;
     }
 
-    /** Returns whether the child says that the top group has lost state, and so has had no session. */
-    public boolean isRejectingLog() {
-        return hasRejectedLog && !hasHadSession;
-    }
-
-    /** Unlike {@link #isRejectingLog}, also true if the child found a foreign rule after a session. */
+    /** Returns whether the child says that the top group has lost state, or has found a foreign rule. */
     public boolean isAwaitingRestore() {
         return hasRejectedLog;
     }
@@ -137,9 +135,22 @@ public final class Child {
         readPorts.set(port);
     }
 
-    /** Returns the ports whose switches the child has not read since the top group's log began empty. */
+    /** Returns whether it has switches that were never compared with a log of the top group that may be old or empty. */
+    public boolean mayHaveLaterRules() {
+        return mayHaveLaterRules;
+    }
+
+    /** {@code unverifiedPorts} are the ports of the unread switches. */
+    public void setMayHaveLaterRules(boolean mayHaveLaterRules, List<Integer> unverifiedPorts) {
+        this.mayHaveLaterRules = mayHaveLaterRules;
+        this.unverifiedPorts = unverifiedPorts;
+    }
+
+    /** Returns the ports whose switches the child has not read since the top group's log began empty, or may have become old. */
     public List<Integer> listUnreadPorts() {
-        return unusedPorts.stream().filter(port -> !readPorts.get(port)).toList();
+        return Stream.concat(unusedPorts.stream(), unverifiedPorts.stream())
+                .filter(port -> !readPorts.get(port))
+                .toList();
     }
 
     public void setSessionLostNs(long sessionLostNs) {

@@ -177,8 +177,18 @@ public final class StateRecovery {
             if (isRegion() && (acceptsUnknownFlows || knownMatches.contains(match))) {
                 source.pendingFlows.put(flow.getRequest().getFlowKey(), flow);
                 hasNewUnknownFlow |= source.unknownFlows.put(match, flow) == null;
+            } else if (isRegion() && startsAtUnreadEndpoint(flow)) {
+                // A domain lists an adopted flow before its switch is ready. The survey that follows has progress.
+                source.pendingFlows.put(flow.getRequest().getFlowKey(), flow);
             }
         }
+    }
+
+    private boolean startsAtUnreadEndpoint(SurveyedFlow flow) {
+        EndpointEntry endpoint = context.parent
+                .topology()
+                .findEndpoint(flow.getRequest().getSpec().getSource());
+        return endpoint != null && Objects.requireNonNull(surveys).isEndpointUnread(endpoint);
     }
 
     private void retainHops(ChildSurveys current, Map<RetainedHops.Key, Hop> hops, long nowNs) {

@@ -45,7 +45,7 @@ final class Synchronizer {
      */
     private @Nullable List<Reduction> deferredReductions = new ArrayList<>();
 
-    /** The labels whose excess hops begin at a child that rejects the log. A liar can thus keep only routes that cross it. */
+    /** The labels whose excess hops begin at a child that rejects the log, or may yet. A liar can thus keep only routes that cross it. */
     private final Map<Integer, Child> disputedLabels = new LinkedHashMap<>();
 
     private final List<Reduction> disputedReductions = new ArrayList<>();
@@ -85,7 +85,9 @@ final class Synchronizer {
         int exit = topology.findExit(reduction.domain(), reduction.hop().getEntryPort());
         Child upstream = exit < 0 ? null : context.children.getChild(topology.getToDomain(exit));
         int label = reduction.hop().getRouteLabel();
-        if (upstream != null && upstream.isRejectingLog() && disputedLabels.putIfAbsent(label, upstream) == null) {
+        if (upstream != null
+                && (upstream.isAwaitingRestore() || upstream.mayHaveLaterRules())
+                && disputedLabels.putIfAbsent(label, upstream) == null) {
             routes.getLingeringLabels().add(label);
         }
     }
@@ -108,20 +110,21 @@ final class Synchronizer {
                 .toList();
     }
 
-    /** {@code child} has accepted the log after all, as a released liar does. */
+    /** {@code child} has accepted the log after all, as a released liar does, or has read more switches. A hop may be disputed again. */
     private void endDisputes(Child child) {
         Set<Integer> labels = Maps.filterValues(disputedLabels, child::equals).keySet();
         labels.forEach(routes.getLingeringLabels()::remove);
         labels.clear();
         List<Reduction> reductions = List.copyOf(disputedReductions);
         disputedReductions.clear();
+        reductions.forEach(this::noteDispute);
         reductions.forEach(this::runReduction);
     }
 
     void synchronize(Child child, Session session, Hello hello, long nowNs) {
-        endDisputes(child);
         DomainRecovery recovery = new DomainRecovery(context, child, session, hello);
         int hopCount = synchronizeHops(child, session, hello, recovery, nowNs);
+        endDisputes(child);
         synchronizeFlows(child, session, recovery, nowNs);
         repeatFailuresOfRemovals(hello, session);
         recovery.sendUnreadBandwidth();

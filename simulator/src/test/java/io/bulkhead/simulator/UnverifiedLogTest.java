@@ -1,0 +1,220 @@
+package io.bulkhead.simulator;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.SwitchNode;
+import io.bulkhead.simulator.runtime.Conditions;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * No intact child has accepted the top group's log, so only a late switch can show that it is old. A list of switches like
+ * "a0 b1" names the first switch of domain a and the second of domain b.
+ */
+class UnverifiedLogTest {
+    private ChainFixture chain = createChain(false);
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, a, a0, ''",
+        "false, d, a0, ''",
+        "false, d, a0 a1, ''",
+        "false, d, a0 b0 c0, c0",
+        "false, d, a0 b0 c0, b0",
+        "false, d, a0 b0 c0, a0",
+        "true, a, '', ''",
+        "true, a, a0 b0 c0 d0, ''",
+        "true, b, c0 c1 d0 d1, ''",
+        "true, d, a0, ''",
+        "true, d, a0 b0 c0 c1, a0"
+    })
+    void laterFlowStaysWhenItsSwitchesReconnect(
+            boolean hasRegions, String destinationId, String isolatedSwitches, String earlySwitches) {
+        chain = createChain(hasRegions);
+        FlowSpec flow = loseFlow(true, destinationId, isolatedSwitches);
+
+        listSwitches(earlySwitches).forEach(node -> node.getHost().setIsolated(false));
+        chain.runForMs(10_000);
+        reconnectSwitches();
+
+        assertThat(chain.isForwarding(flow)).isTrue();
+        assertThat(listAlarmKinds()).contains("parent_state_lost");
+    }
+
+    /** The new flows take the lost flow's key and version, and one of them its port. */
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, true", "true, false"})
+    void newFlowsDoNotHideTheLoss(boolean hasRegions, boolean hasOldDisks) {
+        chain = createChain(hasRegions);
+        FlowSpec flow = loseFlow(hasOldDisks, "d", "a0 b0 d1");
+        chain.putFlow(chain.createFlow("c", "d"), 1_000);
+        chain.putFlow(chain.createFlow("b", "c"), 1_000);
+
+        listSwitches("a0 b0").forEach(node -> node.getHost().setIsolated(false));
+        chain.runForMs(10_000);
+        reconnectSwitches();
+
+        assertThat(chain.isForwarding(flow)).isTrue();
+    }
+
+    @Test
+    void laterFlowOfADomainStaysAcrossFailovers() {
+        assertThat(isFlowForwardingAfterFailovers()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void laterFlowOfARegionStaysAcrossFailovers() {
+        chain = createChain(true);
+
+        assertThat(isFlowForwardingAfterFailovers()).isTrue();
+    }
+
+    private boolean isFlowForwardingAfterFailovers() {
+        FlowSpec flow = loseFlow(true, "d", "a0");
+        restartParent();
+        reconnectSwitches();
+        restartParent();
+        return chain.isForwarding(flow);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void restoreRemovesTheLaterFlowAndEndsTheWait(boolean hasRegions, boolean hasOldDisks) {
+        chain = createChain(hasRegions);
+        FlowSpec flow = loseFlow(hasOldDisks, "a", "a0");
+        reconnectSwitches();
+
+        getParent().saveBackup();
+        getParent().restoreBackup(SECOND_NS);
+        chain.runForMs(20_000);
+
+        assertThat(chain.isForwarding(flow)).isFalse();
+        assertServing();
+    }
+
+    /** A restarted switch confirms no log, so every child has lost state although every disk is intact. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void powerLossWithALateSwitchBlocksNoChild(boolean hasRegions) {
+        chain = createChain(hasRegions);
+        FlowSpec kept = chain.putFlow(chain.createFlow("a", "d"), 2_000);
+        FlowSpec deleted = chain.putFlow(chain.createFlow("a", "c"), 2_000);
+        SwitchNode late = listSwitches("a0").get(0);
+        late.getHost().setIsolated(true);
+        List<SwitchNode> restarted = chain.fabric.getSwitches().stream()
+                .filter(node -> !node.equals(late))
+                .toList();
+
+        restarted.forEach(node -> chain.fabric.setSwitchDown(node, true, ChainFixture.MS));
+        chain.cluster.getGroups().forEach(group -> group.injectFault(Group.Fault.KILL, 2 * SECOND_NS, true));
+        chain.runForMs(1_000);
+        restarted.forEach(node -> chain.fabric.setSwitchDown(node, false, ChainFixture.MS));
+        chain.runForMs(15_000);
+        chain.deleteFlow(deleted, 5_000);
+        assertThat(chain.isForwarding(chain.putFlow(chain.createFlow("b", "d"), 2_000)))
+                .isTrue();
+        reconnectSwitches();
+
+        assertThat(chain.isForwarding(kept)).isTrue();
+        assertThat(chain.isForwarding(deleted)).isFalse();
+        assertServing();
+    }
+
+    /** The flow is a lie, or a switch's leftover. Either way an intact child outweighs it, also a late one. */
+    @ParameterizedTest
+    @CsvSource({"false, 1", "false, 20", "true, 1", "true, 20"})
+    void unknownFlowBlocksNoChildOfAnIntactParent(boolean hasRegions, int othersAbsenceS) {
+        chain = createChain(hasRegions);
+        Ingress unknownFlow = Ingress.newBuilder()
+                .setFlowKey(1L << 62)
+                .setSpec(chain.createFlow("a", "a"))
+                .build();
+        chain.liar.getScript("a").helloFilter = message -> {
+            ChildMessage.Builder forged = message.toBuilder();
+            Hello.Builder hello = forged.getHelloBuilder().setHasLostState(true).addAdoptedFlows(unknownFlow);
+            hello.getReportBuilder().addIngressesBuilder().setFlowKey(unknownFlow.getFlowKey());
+            if (hello.hasSurvey()) {
+                hello.getSurveyBuilder().addFlowsBuilder().setRequest(unknownFlow);
+            }
+            return forged.build();
+        };
+
+        for (Group group : chain.cluster.getGroups()) {
+            boolean isEarly = List.of("a", "west", Network.PARENT_GROUP).contains(group.getId());
+            group.injectFault(Group.Fault.KILL, (isEarly ? 1 : othersAbsenceS) * SECOND_NS, true);
+        }
+        chain.runForMs(40_000);
+
+        assertServing();
+    }
+
+    /** Returns a flow from domain a that forwards, and that no group's log contains. */
+    private FlowSpec loseFlow(boolean hasOldDisks, String destinationId, String isolatedSwitches) {
+        chain.runForMs(5_000);
+        chain.cluster.getGroups().forEach(Group::saveBackup);
+        FlowSpec flow = chain.putFlow(chain.createFlow("a", destinationId), 2_000);
+        checkState(chain.isForwarding(flow));
+
+        listSwitches(isolatedSwitches).forEach(node -> node.getHost().setIsolated(true));
+        chain.cluster.getGroups().forEach(group -> group.loseDisks(hasOldDisks, SECOND_NS));
+        chain.runForMs(15_000);
+        return flow;
+    }
+
+    private void assertServing() {
+        assertThat(chain.isForwarding(chain.putFlow(chain.createFlow("a", "d"), 2_000)))
+                .isTrue();
+        assertThat(listAlarmKinds()).doesNotContain("parent_state_lost");
+    }
+
+    private List<SwitchNode> listSwitches(String names) {
+        return List.of(names.split(" ", -1)).stream()
+                .filter(name -> !name.isEmpty())
+                .map(name ->
+                        chain.fabric.getDomainSwitches(name.substring(0, 1)).get(name.charAt(1) - '0'))
+                .toList();
+    }
+
+    private void reconnectSwitches() {
+        chain.fabric.getSwitches().forEach(node -> node.getHost().setIsolated(false));
+        chain.runForMs(15_000);
+    }
+
+    private void restartParent() {
+        getParent().injectFault(Group.Fault.KILL, SECOND_NS, true);
+        chain.runForMs(8_000);
+    }
+
+    private Group getParent() {
+        return chain.cluster.getGroup(Network.PARENT_GROUP);
+    }
+
+    private List<String> listAlarmKinds() {
+        return Objects.requireNonNull(chain.cluster.getOperator().findOverview()).getAlarmsList().stream()
+                .map(Alarm::getKind)
+                .toList();
+    }
+
+    private static ChainFixture createChain(boolean hasRegions) {
+        return new ChainFixture(
+                Conditions.FAST,
+                hasRegions ? Map.of("a", "west", "b", "west", "c", "east", "d", "east") : Map.of(),
+                "200 a b c d");
+    }
+}
