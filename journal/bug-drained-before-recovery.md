@@ -23,7 +23,7 @@ or keeps hops that exceed the log. Under a top group whose log began empty, neit
 So do a link between two such domains, and a shared SRLG with such a link. The known flows still move. No message or format changed.
 
 **Limit.** If the group and both ends of a link all have old disks, and the switches at both ends are disconnected, nothing shows the loss.
-It [reproduces in the simulator](bug-old-disks-behind-disconnected-switches.md) if the domains' other switches are connected.
+That is [fixed for the case](bug-old-disks-behind-disconnected-switches.md) that no child is intact.
 
 **Test.** `UnconfirmedLogTest`: the 11 cases that came with the fix fail without it.
 

@@ -1,18 +1,44 @@
-# Old disks go unnoticed while the later flows' switches are disconnected
+# Old disks went unnoticed while the later flows' switches were disconnected
 
-**Open. No fix was tried.**
+**Fixed, except for the limits below.**
 
 **Found by** reading the [fix for a false `drained`](bug-drained-before-recovery.md), and reproduced in the simulator. It was not run on real processes.
 
-**How it shows.** Every group takes a backup, and a flow from a to b is then installed. The two switches at the ends of the link a-b lose their control connections, and every group restarts with its backup.
+**How it showed.** Every group takes a backup, and a flow from a to b is then installed. The two switches at the ends of the link a-b lose their control connections, and every group restarts with its backup.
+The link showed `drained` while the flow forwarded on it, and the flow was removed when the switches returned.
 
-- The link's drain progress lists no unconfirmed domain, which means `drained`, while the flow forwards on it. That lasted for all 150 s of a run.
-- Within 15 s of the switches' return, the flow no longer forwards. This is a further case of the [unnoticed loss](bug-unnoticed-parent-loss.md), for a flow between domains.
+**Causes.**
 
-The link stays unconfirmed and the flow forwards if no switch is disconnected, or if all are. So it did in one run in which the backups had another flow through the link.
+- Only a child's first Hello could reject the log, and only by a later path version. New flows use up those versions.
+- A hop was kept only if the child before it had rejected the log already. In the test, b's hop was removed while a, which had no ready switch, had sent no Hello.
+- A region that had read none of its domains counted as an intact witness. So did a child that only repeated the position which this leader had given it.
+- A domain lists an adopted flow before its switch is ready. Its region saw no progress in that survey, and removed the flow without asking its parent.
 
-**Cause, from the code.** Only a path version in a switch shows that all logs are old (`ForeignRules.hasLaterVersion`), and the domains open their sessions without the disconnected switches.
-`UnconfirmedLog` counts an unread port only if the top group's log began empty. The removal was not traced.
+**Fix.** A log is *unverified* if a child that has lost state gets a session although no intact child has accepted the log. Each child is then marked (`Child.mayHaveLaterRules`) until it has read all its switches.
 
-**Tests,** in `UnconfirmedLogTest`. `linkBetweenUnreadSwitchesIsUnconfirmedWhenEveryGroupHasOldDisks` and `flowStaysWhenItsSwitchesReconnectToGroupsWithOldDisks` are expected to fail.
-`oldDisksAreDetectedWithNoSwitchOrEverySwitchIsolated` is their control.
+- An adopted flow that the log does not know counts as a rejection, like a later version. An intact log keeps a flow until its switch confirms the removal, and one intact child outweighs one rejection.
+- Each Hello of a marked child can reject the log. The excess hops that begin at it stay, and its unread ports confirm no drain.
+- A domain's unread endpoints go into `UnusedElements`, as under a log that began empty. An unknown flow there blocks only that domain, under every later leader, until a restore.
+- A region keeps an unknown flow at an unread endpoint until the next survey.
+
+**Measured** in the simulator: a chain of four domains with one later flow, and 60 random sets of disconnected switches that return in two steps. Runs that lost the flow, before and after:
+
+| Every group has old disks | Without regions | With regions |
+| --- | --- | --- |
+| Nothing else happens | 48, 0 | 58, 0 |
+| Three new flows are put meanwhile | 51, 0 | 60, 1 |
+| The top group restarts before and after the switches return | 50, 0 | 58, 48 |
+
+With empty disks and regions, the last two rows went from 2 to 1, and from 1 to 0.
+
+**Limits.**
+
+- With regions, only the leader knows that its log is unverified. The next one takes the regions for intact, and removes the flow.
+  Recording a region's endpoints too would let one of its domains block it until a restore, after no more than a failover while the other regions are absent. Telling the two apart needs a new field in the log or the Hello.
+- New flows that are put while the switches are absent can take the lost route's label or ports, and so its hops.
+
+**Cost.** A power loss of all switches together with a new top leader also leaves the log unverified. Until a domain's last switch returns, its drain stays unconfirmed, each of its interior links keeps 1 kbit/s free,
+and its neighbours keep the excess hops that begin at it. It connects again after each read. A switch that then has a deleted flow's entry, which only tampering or its removal from the network can leave, makes its domain wait for a restore.
+No message or format changed.
+
+**Tests.** `UnverifiedLogTest`, in which `laterFlowOfARegionStaysAcrossFailovers` is expected to fail. In `UnconfirmedLogTest`: `linkBetweenUnreadSwitchesIsUnconfirmedWhenEveryGroupHasOldDisks` and `flowStaysWhenItsSwitchesReconnectToGroupsWithOldDisks`.

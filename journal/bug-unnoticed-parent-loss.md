@@ -23,13 +23,12 @@ A child that has lost state, and lists a hop or an unknown flow there, raises `p
 
 With old disks, a path version above the log's last one counts as a rejection among the witnesses. It is no more than that, since one domain can make its region list such a version.
 
-**Limits.**
+**Two limits of it, since fixed.**
 
-- With old disks everywhere, the later flows are still removed if no child that answers during the warm-up has a later path of the top group, as when all of them are local.
-  A child issues such a flow's versions, and switches hold nothing else that the top group could compare. `laterLocalFlowStaysWhenEveryGroupHasOldDisks` is expected to fail.
-  Not tried: counting every unknown flow as a rejection, which the stale flows of a region with old disks would trigger too.
-- With empty disks, an endpoint's flows are removed if another flow is put there and deleted while its switch, or its domain in a region, is still absent.
-  `deleteOfANewFlowRemovesNoRuleOfALateSwitch` is expected to fail. With all of the domain's switches absent, the flow stayed.
+- With old disks everywhere, later flows that were all local were removed, since a child issues their versions. An adopted flow that the log does not know now counts as a rejection too.
+  A flow with a real key does not, since it may come from a region's old log. Test: `laterLocalFlowStaysWhenEveryGroupHasOldDisks`. The [fix for late switches](bug-old-disks-behind-disconnected-switches.md) has the cost.
+- With empty disks, an endpoint's flows were removed if another flow was put there and deleted while its switch was absent. The endpoint left the record at the request of the delete.
+  It now leaves when the delete ends, which needs the switch. Test: `deleteOfANewFlowRemovesNoRuleOfALateSwitch`.
 
 **Cost of the second attempt.** A new deployment on switches with an earlier one's flows waits for a restore. A domain that lies at its first contact with a new deployment can make its region wait so (`falseFlowInTheFirstHelloDoesNotBlockTheRegion` is expected to fail).
 A region that has not read all its domains at its first session connects again for each. `ChildRecord` has a new field, and a store without it behaves as before.
