@@ -35,10 +35,10 @@ With empty disks and regions, the last two rows went from 2 to 1, and from 1 to 
 
 - With regions, only the leader knows that its log is unverified. The next one takes the regions for intact, and removes the flow.
   Recording a region's endpoints too would let one of its domains block it until a restore, after no more than a failover while the other regions are absent. Telling the two apart needs a new field in the log or the Hello.
-- New flows that are put while the switches are absent can take the lost route's label or ports, and so its hops.
+- With regions, one run with new flows still lost the flow, with old and with empty disks. It was not traced. The likely cause is that a new flow takes the lost route's label.
 
 **Cost.** A power loss of all switches together with a new top leader also leaves the log unverified. Until a domain's last switch returns, its drain stays unconfirmed, each of its interior links keeps 1 kbit/s free,
 and its neighbours keep the excess hops that begin at it. It connects again after each read. A switch that then has a deleted flow's entry, which only tampering or its removal from the network can leave, makes its domain wait for a restore.
 No message or format changed.
 
-**Tests.** `UnverifiedLogTest`, in which `laterFlowOfARegionStaysAcrossFailovers` is expected to fail. In `UnconfirmedLogTest`: `linkBetweenUnreadSwitchesIsUnconfirmedWhenEveryGroupHasOldDisks` and `flowStaysWhenItsSwitchesReconnectToGroupsWithOldDisks`.
+**Tests.** `UnverifiedLogTest`, in which `laterFlowOfARegionStaysAcrossFailovers` and `newFlowsDisplaceNoFlowOfLateSwitches` are expected to fail. In `UnconfirmedLogTest`: `linkBetweenUnreadSwitchesIsUnconfirmedWhenEveryGroupHasOldDisks` and `flowStaysWhenItsSwitchesReconnectToGroupsWithOldDisks`.

@@ -53,9 +53,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
   its loss, and the top group then replaced a healthy path. See [Lost state](lost-state.md).
 - Five seeds with lost disks ended with an overbooked link or an excess reservation, and no longer replay. [One cause](bug-overbooked-link-after-recovery.md) of that symptom is fixed. In another seed, a flow that delivered nothing
   stayed for 30 s on a region's child with `session_flap`.
-- If the top group and every child return with old disks, and all later flows are local, [nothing shows the loss](bug-unnoticed-parent-loss.md).
-  Nor does anything if those flows' [switches are disconnected](bug-old-disks-behind-disconnected-switches.md): their links show `drained`, and the flows are removed later.
-  With empty disks, [the delete of a new flow](bug-unnoticed-parent-loss.md) removes the other flows of an endpoint whose switch is absent.
+- If every group returns with old disks while the later flows' [switches are disconnected](bug-old-disks-behind-disconnected-switches.md), a failover of the top group loses the flows of regions, and new flows can displace them.
 
 ## Lost packets
 

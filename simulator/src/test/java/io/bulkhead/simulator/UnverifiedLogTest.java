@@ -73,6 +73,22 @@ class UnverifiedLogTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void newFlowsDisplaceNoFlowOfLateSwitches() {
+        chain = createChain(true);
+        FlowSpec flow = loseFlow(true, "d", "a0 a1 b0 c0 d1");
+        chain.putFlow(chain.createFlow("c", "d"), 1_000);
+        chain.putFlow(chain.createFlow("b", "c"), 1_000);
+        chain.putFlow(chain.createFlow("d", "d"), 1_000);
+
+        listSwitches("b0 c0").forEach(node -> node.getHost().setIsolated(false));
+        chain.runForMs(10_000);
+        reconnectSwitches();
+
+        assertThat(chain.isForwarding(flow)).isTrue();
+    }
+
+    @Test
     void laterFlowOfADomainStaysAcrossFailovers() {
         assertThat(isFlowForwardingAfterFailovers()).isTrue();
     }
