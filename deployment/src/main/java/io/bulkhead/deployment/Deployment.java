@@ -104,12 +104,6 @@ public record Deployment(Path root) {
         DeploymentWriter writer = new DeploymentWriter(this, hosts);
         domains.forEach(domain -> writer.planDomain(domain, parent, true));
         writer.writeFiles(openAuthority()::issueCredentials);
-        for (String name : listProcessNames()) {
-            if (ProcessNames.isGateway(name)) {
-                getProcess(name)
-                        .writeConfig(writer.addPlannedDomains(getProcess(name).readConfig(GatewayConfig.class)));
-            }
-        }
     }
 
     public void writeBoundary(ParentInventory flat, String domain, String parentGroup) throws IOException {

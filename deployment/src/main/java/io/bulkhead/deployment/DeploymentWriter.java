@@ -101,18 +101,20 @@ final class DeploymentWriter {
         return new Parent(group, caller -> listReplicaAddresses(caller, group, Service.CHILDREN));
     }
 
-    GatewayConfig addPlannedDomains(GatewayConfig gateway) {
+    private GatewayConfig addPlannedDomains(GatewayConfig gateway) {
         Map<String, List<Address>> added = new HashMap<>();
         domainIds.forEach(domain -> added.put(domain, listReplicaAddresses(gateway.name(), domain, Service.GATEWAYS)));
         return gateway.addDomains(added);
     }
 
+    /** Ends with the administrators' configurations, so that {@link Deployment#hasGroup} is false after an interruption. */
     void writeFiles(CredentialsSource credentialsSource) throws IOException {
         for (PlannedProcess process : processes) {
             String name = process.identity.name();
             ProcessDirectory directory = deployment.getProcess(name);
-            directory.writeConfig(
-                    process.config instanceof GatewayConfig gateway ? addPlannedDomains(gateway) : process.config);
+            if (!(process.config instanceof AdministratorConfig)) {
+                directory.writeConfig(process.config);
+            }
             credentialsSource.writeCredentials(process.identity, process.hosts, directory.getCredentialsDirectory());
             if (process.inventory != null) {
                 directory.writeInventory(process.inventory);
@@ -128,6 +130,17 @@ final class DeploymentWriter {
         }
         if (clientConfig != null) {
             JsonFiles.write(deployment.getClientFile(), clientConfig);
+        }
+        for (String name : deployment.listProcessNames()) {
+            if (ProcessNames.isGateway(name)) {
+                ProcessDirectory gateway = deployment.getProcess(name);
+                gateway.writeConfig(addPlannedDomains(gateway.readConfig(GatewayConfig.class)));
+            }
+        }
+        for (PlannedProcess process : processes) {
+            if (process.config instanceof AdministratorConfig) {
+                deployment.getProcess(process.identity.name()).writeConfig(process.config);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.bulkhead.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.network.Contracts;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.transport.Address;
@@ -46,6 +47,33 @@ final class DeploymentTest {
                     .as("%s", file)
                     .isEqualTo("rw-------");
         }
+    }
+
+    @Test
+    void domainIsAbsentUntilAllItsFilesAreWritten() throws IOException {
+        Deployment deployment = createDeployment(HostList.createLoopback(17_000));
+        List<DomainInventory> added =
+                List.of(split.domains().get(0).toBuilder().setId("east").build());
+        Path obstacle = Files.createFile(deployment.root().resolve("openflow-authorities/east"));
+
+        assertThatThrownBy(() -> deployment.addDomains(added, HostList.createLoopback(17_000)))
+                .isInstanceOf(IOException.class);
+        assertThat(deployment.hasGroup("east")).isFalse();
+
+        Files.delete(obstacle);
+        deployment.addDomains(added, HostList.createLoopback(17_000));
+
+        assertThat(deployment.hasGroup("east")).isTrue();
+        assertThat(deployment
+                        .getProcess("switches-east")
+                        .getCredentialsDirectory()
+                        .resolve(PemFiles.AUTHORITY))
+                .hasSameBinaryContentAs(obstacle.resolve(PemFiles.AUTHORITY));
+        assertThat(deployment
+                        .getProcess("gateway-1")
+                        .readConfig(GatewayConfig.class)
+                        .domains())
+                .containsOnlyKeys("north", "carrier", "east");
     }
 
     @Test
