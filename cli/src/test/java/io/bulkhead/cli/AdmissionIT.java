@@ -89,6 +89,8 @@ final class AdmissionIT {
         servers.stop(servers.listServers());
         startServers();
         assertThat(client.listFlows(FlowQuery.ALL)).hasSize(maxFlowCount);
+        assertThat(client.getJson("/v1/limits", Map.of()).path("flow_count").asInt())
+                .isEqualTo(maxFlowCount);
         assertThat(putFlows(List.of(fromWest.get(0).toBuilder().setPriority(7).build())))
                 .isEmpty();
         client.deleteFlow(fromWest.get(1).getId());

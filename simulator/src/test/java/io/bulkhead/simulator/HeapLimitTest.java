@@ -11,6 +11,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.GetIngressUsage;
 import io.bulkhead.protocol.MemberStatuses;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
@@ -195,6 +196,24 @@ class HeapLimitTest {
         }
 
         assertThat(submitChanges(fixture, submit)).isEqualTo(Outcome.Code.FLOW_LIMIT);
+    }
+
+    @Test
+    void usageCountsAReplacedFlowWhoseRemovalIsUnconfirmed() {
+        ChainFixture fixture = new ChainFixture("200 a b c");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "c"), 2_000);
+        fixture.fabric.getDomainSwitches("a").forEach(node -> node.getHost().setIsolated(true));
+        fixture.putFlow(fixture.createFlow("b", "c").setId(flow.getId()), 5_000);
+
+        List<Integer> flowCounts = new ArrayList<>();
+        fixture.cluster
+                .getOperator()
+                .sendRequest(
+                        GatewayMessage.newBuilder().setGetIngressUsage(GetIngressUsage.getDefaultInstance()),
+                        reply -> flowCounts.add(reply.getIngressUsage().getFlowCount()));
+        fixture.runForMs(1_000);
+
+        assertThat(flowCounts).containsExactly(2);
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.bulkhead.gateway.resource;
 
 import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
-import io.bulkhead.gateway.parent.FlowHealths;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.GetIngressUsage;
@@ -37,9 +36,7 @@ public final class LimitResource {
 
     private Limits createLimits(IngressUsage usage) {
         return new Limits(
-                FlowHealths.LEVELS.stream()
-                        .mapToInt(parent.getMirror()::getFlowCount)
-                        .sum(),
+                usage.getFlowCount(),
                 parent.getMaxFlowCount(),
                 usage.getEntriesList().stream()
                         .map(entry -> new DomainLimit(entry.getDomain(), entry.getFlowCount(), entry.getMaxFlowCount()))

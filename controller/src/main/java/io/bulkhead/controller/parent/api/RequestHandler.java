@@ -63,12 +63,7 @@ public final class RequestHandler {
         if (submit.hasMaxFlowCount()) {
             flows.setMaxFlowCount(submit.getMaxFlowCount());
         }
-        FlowQuota quota = new FlowQuota(
-                children,
-                submit,
-                flows.countFlows(FlowState.PENDING)
-                        + flows.countFlows(FlowState.INSTALLED)
-                        + flows.countFlows(FlowState.REFUSED));
+        FlowQuota quota = new FlowQuota(children, submit, countStoredFlows());
         // A dry run records its changes here, and any other request in the flow table.
         FlowOverlay overlay = new FlowOverlay(new StoredFlows(topology, flows));
         SubmitReply.Builder reply = SubmitReply.newBuilder();
@@ -81,8 +76,14 @@ public final class RequestHandler {
         return reply.build();
     }
 
+    private int countStoredFlows() {
+        return flows.countFlows(FlowState.PENDING)
+                + flows.countFlows(FlowState.INSTALLED)
+                + flows.countFlows(FlowState.REFUSED);
+    }
+
     IngressUsage getIngressUsage() {
-        IngressUsage.Builder usage = IngressUsage.newBuilder();
+        IngressUsage.Builder usage = IngressUsage.newBuilder().setFlowCount(countStoredFlows());
         for (Child child : children.getAll()) {
             usage.addEntriesBuilder()
                     .setDomain(child.id)
