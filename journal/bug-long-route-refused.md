@@ -11,6 +11,8 @@ route, and so timed packets out as if the route had no latency.
 
 **Cost.** A liar that claims over 250 ms can hold a flow up for longer than one deadline, if the flow's bound admits that latency and it has no shorter path.
 
-**Limit.** A transit region does not count the latency of its domains' legs.
+**Limit.** A transit region does not count the latency of its domains' legs. In the simulator, a route with 0.8 s inside the region's domains stayed for 60 s of traffic. With 3 s, the
+region failed it 16 times and the flow had no path at the end; with 8 s, the flow was refused. All three stayed without regions.
+`LongRouteTest.routeWithSecondsOfLatencyInsideTheDomainsOfATransitRegionIsInstalled` is expected to fail. No fix was attempted.
 
 **Test.** `LongRouteTest`.

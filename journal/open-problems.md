@@ -61,7 +61,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - [Fragmented datagrams](bug-fragments-lost-while-ok.md) are dropped, and [unpadded frames](bug-unpadded-frames.md) can overload a link.
 - Meters round up, and no ledger reserves the excess: 1 kbit/s for each flow, and 2 kbit/s for each route.
 - A new parent generation [allows a draining path only 4 s](bug-move-drops-queued-packets.md), whatever its latency. Seen once: a restart shortened the drain of an 18 s first leg to 15 s.
-- A transit region [does not count its domains' legs](bug-long-route-refused.md) in a route's latency. No loss from that has been reproduced.
+- A transit region [does not count its domains' legs](bug-long-route-refused.md) in a route's latency. With 3 s in them, it fails a working route.
 - A table audit takes over 30 s [during reroutes](bug-foreign-entries.md), or with over 60,000 entries and meters in a domain.
 - Flows do not leave a [disconnected switch](bug-disconnected-switch-shows-ok.md) that has lost only some entries, or a cut link in an [unreachable destination](bug-unreachable-destination-shows-ok.md).
 - A [backlog](bug-backlog-taken-for-loss.md) of over 750 ms fails a new route's probe. One beyond its class's delay, or in a domain without controllers, shows as loss,

@@ -1,5 +1,6 @@
 package io.bulkhead.openflow;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.model.QueueClasses.BULK;
 import static io.bulkhead.model.QueueClasses.EXPEDITED;
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Meters whose limits change, on switches that refill a bucket at each modification. */
 class MeterChangeTest {
@@ -57,6 +59,30 @@ class MeterChangeTest {
 
         advanceTime(10_000);
         assertThat(sendUntilMetered(isHop)).isGreaterThan(getLimit(isHop).burstKbit() - 2 * FRAME_KBIT);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void floodGainsNoBurstFromRateChanges() {
+        long controlExcessKbit = measureMaxExcessKbit(0);
+        checkState(controlExcessKbit
+                <= QueueModel.getHopLimit(RESERVED_KBPS, EXPEDITED).burstKbit());
+
+        assertThat(new MeterChangeTest().measureMaxExcessKbit(10)).isLessThanOrEqualTo(controlExcessKbit + FRAME_KBIT);
+    }
+
+    /** Returns how far a flood gets ahead of its hop's rate while every other step lowers the reservation by {@code changeKbps}. */
+    private long measureMaxExcessKbit(long changeKbps) {
+        long rateKbps = QueueModel.getHopLimit(RESERVED_KBPS, EXPEDITED).rateKbps();
+        long passedKbit = 0;
+        long maxExcessKbit = 0;
+        for (long timeMs = 0; timeMs < 10_000; timeMs += STEP_MS) {
+            putRule(true, RESERVED_KBPS - changeKbps * (timeMs / STEP_MS % 2));
+            passedKbit += sendUntilMetered(true);
+            maxExcessKbit = Math.max(maxExcessKbit, passedKbit - rateKbps * timeMs / 1000);
+            advanceTime(STEP_MS);
+        }
+        return maxExcessKbit;
     }
 
     @Test

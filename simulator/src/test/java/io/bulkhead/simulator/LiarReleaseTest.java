@@ -12,9 +12,11 @@ import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.ScriptedLiar.Script;
+import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -72,6 +74,31 @@ class LiarReleaseTest {
         checkState(fixture.getRecord(flow).getState() == FlowState.INSTALLED);
 
         releaseLiar(fixture, "b");
+        fixture.runForMs(10_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
+    }
+
+    /** Every path through the region crosses its domain b. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void legsThatShareADomainOfARegionAreFound() {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, Map.of("b", "middle", "c", "middle"), "200 a b e", "200 a b e", "100 b b", "200 b c");
+        FlowSpec.Builder builder = createNodeDiverseFlow(fixture).setDiversity(0, Diversity.DOMAIN);
+        FlowSpec control = fixture.putFlow(builder, 1_000);
+        checkState(fixture.getRecord(control).getRefusal().getReason() == RefusalReason.NO_DIVERSE_PATH);
+        fixture.deleteFlow(control, 1_000);
+        fixture.liar.getScript("middle").commandFilter = commands -> {
+            Commands.Builder changed = commands.toBuilder();
+            changed.getReservesBuilderList()
+                    .forEach(reserve -> reserve.getRequestBuilder().clearDomainDisjoint());
+            return changed.build();
+        };
+        FlowSpec flow = fixture.putFlow(builder, 1_000);
+        checkState(fixture.getRecord(flow).getState() == FlowState.INSTALLED);
+
+        releaseLiar(fixture, "middle");
         fixture.runForMs(10_000);
 
         assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);

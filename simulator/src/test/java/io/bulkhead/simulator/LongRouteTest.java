@@ -1,13 +1,24 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.cluster.ParentMode;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.Packet;
 import io.bulkhead.simulator.runtime.Conditions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LongRouteTest {
     @ParameterizedTest
@@ -26,5 +37,68 @@ class LongRouteTest {
         fixture.runForMs(60_000);
         assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isZero();
         assertThat(fixture.getParentMetric("bulkhead_lossy_routes_total")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void parentRestartDuringAMoveDropsNoPacketOnTheOldPath() {
+        checkState(countPacketsLostInMove(false) == 0);
+
+        assertThat(countPacketsLostInMove(true)).as("the lost packets").isZero();
+    }
+
+    /** The flow moves from b to c while its packets are on the interior link of b, which has 8 s of latency. */
+    private static int countPacketsLostInMove(boolean restartsParent) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                Map.of(),
+                Map.of(),
+                ParentMode.MODEL,
+                Map.of("b", 8_000_000),
+                "200 a b e",
+                "200 a c e");
+        FlowSpec.Builder builder =
+                fixture.createFlow("a", "e").setMaxLatencyUs(9_000_000).addExcludeDomains("c");
+        FlowSpec flow = fixture.putFlow(builder, 20_000);
+        checkState(fixture.isRoutedThrough(flow, "b"));
+        List<String> outcomes = new ArrayList<>();
+        int sentCount = 10;
+        for (int index = 0; index < sentCount; index++) {
+            fixture.fabric.sendPacket(FlowKey.of(flow), (wires, outcome) -> outcomes.add(outcome));
+        }
+
+        fixture.putFlow(builder.setExcludeDomains(0, "b"), 500);
+        checkState(fixture.isRoutedThrough(flow, "c"));
+        if (restartsParent) {
+            fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 0, false);
+        }
+        fixture.runForMs(10_000);
+
+        return sentCount - Collections.frequency(outcomes, Packet.DELIVERED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void routeWithSecondsOfLatencyInsideTheDomainsOfATransitRegionIsInstalled() {
+        checkState(installFlowThroughSlowDomains(Map.of()) == FlowState.INSTALLED);
+
+        assertThat(installFlowThroughSlowDomains(Map.of("b", "middle", "c", "middle")))
+                .isEqualTo(FlowState.INSTALLED);
+    }
+
+    /** The interior links of b and c have 1.5 s of latency each. */
+    private static FlowState installFlowThroughSlowDomains(Map<String, String> regionIds) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                regionIds,
+                Map.of(),
+                ParentMode.MODEL,
+                Map.of("b", 1_500_000, "c", 1_500_000),
+                "200 a b c e");
+        fixture.runForMs(10_000);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e").setMaxLatencyUs(5_000_000), 20_000);
+        fixture.startTraffic(flow);
+        fixture.runForMs(60_000);
+        return fixture.getRecord(flow).getState();
     }
 }

@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,6 +30,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operators' decisions about domain b, the shortest way from a to e, outlast the disks of the groups that apply them. */
 class LostDecisionsTest {
@@ -173,6 +175,23 @@ class LostDecisionsTest {
         assertThat(listQuarantineAlarms(simulation))
                 .map(Alarm::getElementKeysList)
                 .containsExactly(expectedKeys);
+    }
+
+    /** {@link #alarmOfAQuarantineSurvivesLostDisks} is the control, with one request. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void alarmOfARepeatedQuarantineSurvivesLostDisks() {
+        Simulation simulation = startSimulation(REGION);
+        setBarred(simulation, "quarantine", true);
+        setBarred(simulation, "quarantine", true);
+        List<Alarm> expectedAlarms = listQuarantineAlarms(simulation);
+        checkState(expectedAlarms.size() == 1);
+
+        loseDisks(simulation, "middle", false);
+
+        assertThat(listQuarantineAlarms(simulation))
+                .map(Alarm::getElementKeysList)
+                .containsExactly(expectedAlarms.get(0).getElementKeysList());
     }
 
     private List<Alarm> listQuarantineAlarms(Simulation simulation) {

@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pinned flow returns to its own paths when they are repaired, and never takes any other. */
 class PinnedFlowTest {
@@ -151,6 +153,37 @@ class PinnedFlowTest {
         fixture.runForMs(10_000);
 
         assertThat(TestNetworks.getActiveWires(fixture.simulation, flow)).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowReturnsToAPathThatWasLostBeforeItsDomainLostItsDisks() {
+        checkState(isLongerPathRegained(false));
+
+        assertThat(isLongerPathRegained(true))
+                .as("the flow has its pinned path again")
+                .isTrue();
+    }
+
+    /** The flow is pinned to the longer of two parallel links in transit domain b. */
+    private static boolean isLongerPathRegained(boolean losesDisks) {
+        ChainFixture fixture = new ChainFixture("200 a b e", "900 b b");
+        fixture.cutLink("b");
+        fixture.runForMs(1_000);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e").setPinned(true), 1_000);
+        checkState(fixture.isForwarding(flow));
+        fixture.repairLink("b");
+        fixture.cutLink("b-b");
+        fixture.runForMs(5_000);
+        checkState(fixture.getRecord(flow).getState() == FlowState.REFUSED);
+        if (losesDisks) {
+            fixture.cluster.getGroup("b").loseDisks(false, 100 * MILLISECOND_NS);
+        }
+        fixture.runForMs(10_000);
+
+        fixture.repairLink("b-b");
+        fixture.runForMs(30_000);
+        return fixture.isForwarding(flow);
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain x lies about contingency plans. */
 class PlanContainmentTest {
@@ -91,6 +93,30 @@ class PlanContainmentTest {
 
         assertThat(fixture.getParentMetric("bulkhead_plan_commits_total")).isOne();
         assertThat(List.of(bystander, other)).allMatch(fixture::isForwarding);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowThatCrossesALiarIsReroutedByAPlanAlthoughTheLiarRejectsItsEntry() {
+        checkState(countPlanCommitsAfterCut(false) == 1);
+
+        assertThat(countPlanCommitsAfterCut(true)).as("the commits from a plan").isOne();
+    }
+
+    /** The flow's plan entry crosses x, and a path through c avoids x. */
+    private static long countPlanCommitsAfterCut(boolean rejectsEntry) {
+        ChainFixture fixture = createFixture(3, DETOURS);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "f"), 5_000);
+        editPlanReports(fixture.liar.getScript("x"), report -> {
+            if (rejectsEntry && report.hasReady()) {
+                IntStream.range(0, 1_000).forEach(report.getReadyBuilder()::addRejectedLabels);
+            }
+        });
+
+        fixture.cutLink("a-b");
+        fixture.runForMs(MAX_REROUTE_MS);
+        checkState(fixture.isForwarding(flow));
+        return fixture.getParentMetric("bulkhead_plan_commits_total");
     }
 
     @Test

@@ -1,17 +1,25 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.simulator.cluster.Group;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A link is cut while the parent has no leader, and the detour has capacity for one of two flows. */
+/** The order of updates while a new leader of the parent waits for its children. */
 class WarmUpPriorityTest {
-    /** The urgent flow starts in a and needs t for transit. The other flow needs neither. */
+    private static final long TOLERANCE_MS = 300;
+
+    /**
+     * A link is cut while the parent has no leader, and the detour has capacity for one of two flows. The urgent flow starts
+     * in a and needs t for transit. The other flow needs neither.
+     */
     @ParameterizedTest
     @ValueSource(strings = {"a", "t"})
     void repairThatNeedsALateDomainPrecedesLowerPriorities(String lateDomainId) {
@@ -26,5 +34,36 @@ class WarmUpPriorityTest {
 
         assertThat(fixture.isForwarding(urgent)).isTrue();
         assertThat(fixture.isForwarding(other)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void urgentFlowThatNeedsAnAbsentDomainDelaysNoUnrelatedUpdate() {
+        long controlMs = measureInstallationMsAfterFailover(0, "x");
+        checkState(controlMs < measureInstallationMsAfterFailover(0) + TOLERANCE_MS);
+
+        assertThat(measureInstallationMsAfterFailover(7, "x")).isLessThan(controlMs + TOLERANCE_MS);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void twoAbsentDomainsOfSixDelayNoUnrelatedUpdate() {
+        long controlMs = measureInstallationMsAfterFailover(0, "x");
+
+        assertThat(measureInstallationMsAfterFailover(0, "x", "f")).isLessThan(controlMs + TOLERANCE_MS);
+    }
+
+    /** The measured flow has priority 0 and crosses a, h and e. The other flow crosses b, x and f. */
+    private static long measureInstallationMsAfterFailover(int otherPriority, String... absentDomainIds) {
+        ChainFixture fixture = new ChainFixture("200 a h e", "200 b x f", "200 x h");
+        for (String id : absentDomainIds) {
+            fixture.cluster.getGroup(id).injectFault(Group.Fault.KILL, 60_000 * MS, true);
+        }
+        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 500 * MS, true);
+        fixture.putFlow(fixture.createFlow("b", "f").setPriority(otherPriority), 0);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e").setPriority(0), 0);
+        long elapsedMs = fixture.measureMsUntil(() -> fixture.isForwarding(flow));
+        checkState(fixture.isForwarding(flow));
+        return elapsedMs;
     }
 }
