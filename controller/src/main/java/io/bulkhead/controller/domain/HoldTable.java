@@ -4,7 +4,6 @@ import io.bulkhead.protocol.CostCorrection;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.routing.CapacityLedger;
-import io.bulkhead.routing.InteriorRouter;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.LegOffer;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -87,8 +86,8 @@ final class HoldTable {
         if (plan == null) {
             return createRejection(false).answer();
         }
-        InteriorRouter router = plan.getRouter();
-        LegOffer offer = router.answerRequest(reserve.getRequest(), null, null, plan::findLeg);
+        LegOffer offer = plan.runSearch(
+                router -> router.answerRequest(reserve.getRequest(), null, null, plan::findLeg), HoldTable::isComplete);
         for (Leg leg : offer.legs()) {
             if (!plan.isTrial && !admission.hasRoomForPlans(leg)) {
                 return LegAnswer.newBuilder()
@@ -165,13 +164,16 @@ final class HoldTable {
                             flow == null ? null : flow.getReservations(),
                             reverse == null ? null : reverse.getReservations(),
                             legFinder),
-                    offer -> reserve.getExcludesImpairedLinks()
-                            || !(offer.legs().isEmpty() || offer.answer().hasCorrection()));
+                    offer -> reserve.getExcludesImpairedLinks() || isComplete(offer));
         } catch (RuntimeException e) {
             // A search changes no state, so the other flows of the batch can go on.
             LOGGER.error("Cannot answer the Reserve of flow_key {}", reserve.getFlowKey(), e);
             return createRejection(false);
         }
+    }
+
+    private static boolean isComplete(LegOffer offer) {
+        return !offer.legs().isEmpty() && !offer.answer().hasCorrection();
     }
 
     private static LegOffer createRejection(boolean isCapacityLimited) {

@@ -118,15 +118,27 @@ final class Interior {
         return !impairedLinks.isEmpty();
     }
 
+    BitSet copyImpairedLinks() {
+        return (BitSet) impairedLinks.clone();
+    }
+
     /** Runs {@code search} without the impaired links, and again with them unless its result {@code isFinal}. */
     <T> T runSearch(Function<InteriorRouter, T> search, Predicate<T> isFinal) {
-        if (hasImpairedLinks()) {
-            T result = search.apply(unimpairedRouter);
+        return runSearch(hasImpairedLinks() ? unimpairedRouter : null, router, search, isFinal);
+    }
+
+    static <T> T runSearch(
+            @Nullable InteriorRouter preferredRouter,
+            InteriorRouter lastResortRouter,
+            Function<InteriorRouter, T> search,
+            Predicate<T> isFinal) {
+        if (preferredRouter != null) {
+            T result = search.apply(preferredRouter);
             if (isFinal.test(result)) {
                 return result;
             }
         }
-        return search.apply(router);
+        return search.apply(lastResortRouter);
     }
 
     /** Copies the network's state to the domain's own routers, and returns whether any element became usable. */

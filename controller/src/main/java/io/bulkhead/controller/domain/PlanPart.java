@@ -16,6 +16,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** This domain's side of one contingency plan: its part of the risk, its overlay of the ledger, and its planned ingresses. */
@@ -45,6 +47,9 @@ final class PlanPart {
 
     /** Created at the first use, since most plans never enter most domains. */
     private @Nullable InteriorRouter router;
+
+    /** As {@link #router}, without the impaired links. Null while there are none. */
+    private @Nullable InteriorRouter unimpairedRouter;
 
     private boolean isRouterCurrent;
     private int downCount;
@@ -89,25 +94,37 @@ final class PlanPart {
     }
 
     /** Returns the router for the network without the risk's links, whose ledger is the real one and the plan's changes. */
-    InteriorRouter getRouter() {
+    private InteriorRouter getRouter() {
         if (router == null) {
             router = new InteriorRouter(interior.graph);
         }
         if (!isRouterCurrent) {
             isRouterCurrent = true;
-            interior.updateRouter(router);
-            for (int link = failedLinks.nextSetBit(0); link >= 0; link = failedLinks.nextSetBit(link + 1)) {
-                router.setLinkUsable(link, false);
-            }
-            for (int switchNumber : selection.switches.stream().toArray()) {
-                router.setSwitchUsable(switchNumber, false);
+            updateRouter(router, new BitSet());
+            unimpairedRouter = null;
+            if (interior.hasImpairedLinks()) {
+                unimpairedRouter = new InteriorRouter(interior.graph, router);
+                updateRouter(unimpairedRouter, interior.copyImpairedLinks());
             }
         }
         router.getLedger().followBase(interior.router.getLedger());
         return router;
     }
 
-    /** Returns the ledger of the router that {@link #getRouter} has returned. */
+    private void updateRouter(InteriorRouter target, BitSet excludedLinks) {
+        interior.updateRouter(target);
+        failedLinks.stream().forEach(link -> target.setLinkUsable(link, false));
+        excludedLinks.stream().forEach(link -> target.setLinkUsable(link, false));
+        selection.switches.stream().forEach(switchNumber -> target.setSwitchUsable(switchNumber, false));
+    }
+
+    /** As {@link Interior#runSearch}, in the overlay. */
+    <T> T runSearch(Function<InteriorRouter, T> search, Predicate<T> isFinal) {
+        InteriorRouter lastResortRouter = getRouter();
+        return Interior.runSearch(unimpairedRouter, lastResortRouter, search, isFinal);
+    }
+
+    /** Returns the ledger of the overlay, after {@link #runSearch}. */
     CapacityLedger getLedger() {
         return Objects.requireNonNull(router).getLedger();
     }

@@ -8,9 +8,12 @@ import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The contingency plans of the present session. Nothing in it is logged but the legs: the parent sends the rest again. */
@@ -37,6 +40,9 @@ final class PlanTable {
 
     /** The plans whose part has just failed, until the parent has decided about them. */
     private final Set<PlanPart> expectedPlans = new LinkedHashSet<>();
+
+    /** The links that were impaired at the last review. A leg that was planned on one since then is a last resort. */
+    private BitSet reviewedImpairedLinks = new BitSet();
 
     private long expectedUntilNs;
     private long nextTimeoutStartNs;
@@ -191,11 +197,17 @@ final class PlanTable {
         risks.rankRisks(nowNs);
         if (isNetworkChanged || context.admission.hasShortage()) {
             isNetworkChanged = false;
-            hops.reportUnusableDormantHops(this::isUsable);
+            BitSet newlyImpairedLinks = context.interior.copyImpairedLinks();
+            newlyImpairedLinks.andNot(reviewedImpairedLinks);
+            reviewedImpairedLinks = context.interior.copyImpairedLinks();
+            Predicate<Leg> isValid = leg -> isUsable(leg)
+                    && (newlyImpairedLinks.isEmpty()
+                            || Arrays.stream(leg.getLinks()).noneMatch(link -> newlyImpairedLinks.get(link >> 1)));
+            hops.reportUnusableDormantHops(isValid);
             for (PlanPart plan : plans.values()) {
                 plan.reportCosts();
                 plan.entries.forEach((slot, entry) -> {
-                    if (!entry.legs().stream().allMatch(installed -> isUsable(installed.leg))) {
+                    if (!entry.legs().stream().allMatch(installed -> isValid.test(installed.leg))) {
                         plan.getReport().addInvalidSlots(slot);
                     }
                 });
