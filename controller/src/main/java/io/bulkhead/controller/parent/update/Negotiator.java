@@ -54,6 +54,10 @@ public final class Negotiator<T extends Attempt> {
     private final BoundaryLedger ledger;
     private final Listener<T> listener;
     private final ArrayDeque<T> searchable = new ArrayDeque<>();
+
+    /** Their links were full at their admission. They search again before {@link #searchable}, and keep their order of urgency. */
+    private final ArrayDeque<T> contended = new ArrayDeque<>();
+
     private final List<T> deferred = new ArrayList<>();
 
     /** Their deferred searches have finished. */
@@ -102,7 +106,7 @@ public final class Negotiator<T extends Attempt> {
     public void advanceAttempts(Supplier<TopologyView> view, long nowNs) {
         searched.forEach(attempt -> applyStep(attempt, nowNs));
         searched.clear();
-        if (!searchable.isEmpty()) {
+        if (hasSearches()) {
             runSearches(view, nowNs);
             startDeferredSearches();
         }
@@ -110,7 +114,7 @@ public final class Negotiator<T extends Attempt> {
 
     /** Returns whether the next step has searches to run. */
     public boolean hasSearches() {
-        return !searchable.isEmpty();
+        return !contended.isEmpty() || !searchable.isEmpty();
     }
 
     private void runSearches(Supplier<TopologyView> view, long nowNs) {
@@ -133,7 +137,7 @@ public final class Negotiator<T extends Attempt> {
     private SearchTask<T> startTask(TopologyView view, boolean isJoinedNext) {
         List<T> attempts = new ArrayList<>(SEARCHES_PER_TASK);
         while (attempts.size() < SEARCHES_PER_TASK && hasSearches()) {
-            T attempt = searchable.remove();
+            T attempt = (contended.isEmpty() ? searchable : contended).remove();
             if (attempt.isNegotiating()) {
                 attempts.add(attempt);
             }
@@ -172,7 +176,7 @@ public final class Negotiator<T extends Attempt> {
         }
         if (!attempt.isDryRun && !holdLinks(attempt, ask.directedLinks())) {
             Objects.requireNonNull(attempt.negotiation).recordContention(ledger.getResidualsKbps());
-            searchable.addFirst(attempt);
+            contended.add(attempt);
             return;
         }
         setDomains(attempt, ask.domains());
