@@ -41,6 +41,8 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A flow that moves counts twice on a port with [stale paths](bug-stale-path-closes-port.md).
 - A large plan [precedes an urgent flow](bug-plan-overtakes-urgent-flow.md) for which it has no path.
 - A plan of any size precedes an urgent flow [whose planned detour fails too](bug-plan-overtakes-flow-with-failed-detour.md).
+- Beside flapping links, a plan trusts [a refusal that a repair has outdated](bug-outdated-planned-refusal.md).
+- A repair that searches again, or awaits a domain's failover, [loses capacity to lower priorities](bug-contention-reverses-priority.md).
 - A region's repairs do not wait for [more urgent ones](bug-repair-order.md) of the top group on the links inside a domain.
 - A flow that joins a full plan [evicts no wider one](bug-repair-order.md) of its priority.
 - Flows that fit are refused for seconds [after a cut with regions](bug-false-refusals-after-cut-with-regions.md) on an overloaded machine, and if their best path needs a new route into [a full region](bug-region-heap-entering-routes.md).
