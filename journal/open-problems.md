@@ -98,7 +98,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A region's lost disks can [raise a quarantine's alarm again](bug-quarantine-alarm-after-lost-disks.md), if it is from 0.3.0 or was requested twice.
 - `restore` accepts [another deployment's backup](bug-restore-of-another-deployment.md), a large export can [miss a renamed flow](bug-export-misses-renamed-flow.md),
   a [retried undrain](bug-retried-undrain-gets-404.md) can get 404, and a [very slow switch](bug-slow-switch-is-silent.md) counts as silent.
-- A refusal's [reason can stay `no_path`](bug-stale-no-path-reason.md) after a region's failover.
+- A refusal's [reason can stay `no_path`](bug-stale-no-path-reason.md) after a region's failover. A domain's failover in a region [briefly gives that reason](bug-failover-refuses-with-no-path.md).
 - An overloaded parent [is slow](bug-overloaded-parent-stalls.md), and a listing can fail meanwhile.
 - An overloaded network [never settled](../docs/scaling.md) in release 0.2.0. Those runs were not repeated.
 

@@ -5,14 +5,51 @@ import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Conditions;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RefusalReasonTest {
+    /** The new leader's tokens reach its neighbour, while its region gets no Hello. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void failoverOfADomainInARegionGivesNoFlowTheReasonNoPath() {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, Map.of("a", "west", "b", "west", "c", "east", "d", "east"), "200 a b c d");
+        ScriptedLiar.Script script = fixture.liar.getScript("d");
+        script.helloFilter = unused -> ChildMessage.getDefaultInstance();
+        Group domain = fixture.cluster.getGroup("d");
+        domain.injectFault(Group.Fault.KILL, SECOND_NS, false);
+        List<FlowSpec> flows = new ArrayList<>();
+        Set<RefusalReason> reasons = new HashSet<>();
+        fixture.repeatTask(
+                1,
+                () -> flows.stream()
+                        .map(fixture::getRecord)
+                        .filter(record -> record.getState() == FlowState.REFUSED)
+                        .forEach(record -> reasons.add(record.getRefusal().getReason())));
+
+        for (int count = 0; count < 20; count++) {
+            flows.add(fixture.putFlow(fixture.createFlow("a", "d"), 50));
+        }
+        script.helloFilter = UnaryOperator.identity();
+        domain.closeConnections();
+        fixture.runForMs(5_000);
+
+        assertThat(reasons).doesNotContain(RefusalReason.NO_PATH);
+        assertThat(flows).allMatch(fixture::isForwarding);
+    }
+
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void latencyBoundIsTheReasonAgainAfterAFailoverOfTheSourceRegion() {

@@ -1,0 +1,15 @@
+# A domain's failover in a region refuses new flows as `no_path` (open)
+
+**Found by** a model-made tester, on real processes, in 6 of 6 kills of a domain's leader.
+
+**Symptom.** A flow that is put during the election is `refused` as `no_path` for 0.2 to 0.5 s, and then installed. With two tiers it stays `pending`.
+The tester also saw it once for about 1 s after a region's handover.
+
+**Cause, by reading.** The new leader changes its ports' tokens before its Hello, so its links are unconfirmed. The region keeps the domain's costs for the election,
+but advertises its own without those links. The top group sees an available region with an unreachable endpoint.
+
+**Failed attempt.** The region set `omits_domains` while a domain with retained costs had an unconfirmed link. The test then saw `domain_unavailable`, but still `no_path` too;
+that remainder was not traced. For a domain at the region's border, whose unconfirmed link is the top group's, it saw only `no_path`. The change was reverted.
+A whole fix must tell a link in its handshake from one that never confirms, in every tier.
+
+**Test.** `RefusalReasonTest.failoverOfADomainInARegionGivesNoFlowTheReasonNoPath`, which is expected to fail.
