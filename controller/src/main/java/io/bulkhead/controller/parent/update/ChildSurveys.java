@@ -254,12 +254,13 @@ public final class ChildSurveys {
                 ports.add(link.getNumber());
             }
         }
-        if (!ports.isEmpty()) {
-            hello.addUnreadPorts(Route.NO_PORT).addAllUnreadPorts(Sets.filter(ports, topology::isOuterLink));
-        }
         topology.getInventory().getEndpointsList().stream()
                 .filter(this::isEndpointUnread)
                 .forEach(endpoint -> hello.addUnreadEndpoints(endpoint.getNumber()));
+        // NO_PORT stands for the prefixes, which are traced from the paths at an endpoint.
+        if (!ports.isEmpty() || hello.getUnreadEndpointsCount() > 0) {
+            hello.addUnreadPorts(Route.NO_PORT).addAllUnreadPorts(Sets.filter(ports, topology::isOuterLink));
+        }
     }
 
     /** Returns the well-formed flows that start in {@code child}. */
