@@ -80,10 +80,16 @@ public final class PlannedCommits {
         for (PathRecord record : newPaths) {
             Route dormantRoute =
                     context.parent.routes().findDormantRoute(record.getRoute().getLabel());
-            created.add(paths.addKnownPath(flow, record, PathState.PREPARING, sentNs));
-            // Only a transit domain can be avoided.
-            if (dormantRoute != null && dormantRoute.links.length > 1) {
-                activatedRoutes.verifier.verifyRoute(dormantRoute, dormantRoute, sentNs);
+            Path path = paths.addKnownPath(flow, record, PathState.PREPARING, sentNs);
+            created.add(path);
+            Route route = path.route;
+            if (route != null && (route == dormantRoute || !route.isVerified())) {
+                // An update that woke the route has cleared the plan's verification, and may never renew it.
+                paths.markVerified(route, route.getVerifiedNs());
+                // Only a transit domain can be avoided.
+                if (route.links.length > 1) {
+                    activatedRoutes.verifier.verifyRoute(route, route, sentNs);
+                }
             }
         }
         FlowTask.of(flow).keptPaths = keptPaths;
