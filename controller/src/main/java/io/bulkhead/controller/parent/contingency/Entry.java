@@ -130,7 +130,7 @@ final class Entry {
 
     /** Returns whether the entry only keeps others from its capacity. A group's other members may move in the same cut. */
     boolean isPlaceholder() {
-        return flow.getGroup() != null;
+        return flow.owner.getGroup() != null;
     }
 
     List<Path> getKeptPaths() {
