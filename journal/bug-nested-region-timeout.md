@@ -11,7 +11,7 @@
   That is the limit of [an overloaded region](bug-refusals-of-slow-or-orphaned-region.md).
 - **Test:** `NestedRegionTimeoutTest`.
 
-Seed 910035 (`FULL`, four tiers) fails at e6f439c7, with and without this fix: after a loss of state, a working path is metered as unused. It is not traced.
+Seed 910035 (`FULL`, four tiers) fails at e6f439c7, with and without this fix: after a loss of state, a working path is metered as unused. It has [another cause](bug-unread-prefix.md), which is fixed.
 
 The two `LiarRecoveryTest` cases that failed at that commit show no fault. Their set-up, `overbookLink`, needs the liar to answer the Reserves of two flows before it gets
 the hop of either. There the first hop came 1.6 ms before the second Reserve, and the second flow rightly took the other path. The set-up now defers the liar's replies until it has both Reserves.

@@ -156,6 +156,6 @@ Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows w
 
 - 9 of 300,000 seeds fail at f23308d7, 8 of them with three tiers. [Simulator coverage](simulator-coverage.md#open-failures) lists them, and the open faults
   of earlier sweeps, as of 0.3.0.
-- Seed 910035 with four tiers shuts a working path at e6f439c7, after both regions above its domains have lost their disks. It is not traced.
+- A switch without tables can have [a working standby replaced](bug-silent-domain-moves-standby.md) that crosses its domain in another switch.
 - No soak has run above 1,500 flows, with regions, or for more than 50 minutes.
 - The last round of the [containment review](containment-review-3.md) found nothing, but it only read the latest changes.

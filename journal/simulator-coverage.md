@@ -87,7 +87,7 @@ two tiers, 2 for `--tiers 3`, and 3 for `--parent liar`. Replay a seed at its co
 | 21597941 | `CONTAINMENT` | A flow is not rerouted around a `route_flap` liar within 1.9 s. |
 | 21516474 | `TRUE_STATUS` | A flow shows `deleted` while its disconnected ingress switch has the entry. The path's first link is cut. |
 | 21523960 | `TRUE_STATUS` | A flow shows `deleted` while its shut path remains. A lying region confirmed the removal. |
-| 31544808 | `FAIL_STATIC` | The parent fails a working route while its destination domain is paused, 1.2 s after the last switch reconnected. |
+| 31544808 | `FAIL_STATIC` | The parent fails a working route while its destination domain is paused, 1.2 s after the last switch reconnected. Since traced, and [fixed](bug-activated-route-unverified.md). |
 
 Earlier sweeps found these faults, for which we made no fix:
 
@@ -103,6 +103,16 @@ Earlier sweeps found these faults, for which we made no fix:
 Before release 0.4.0, 6,001 new three-tier seeds passed at e6f439c7. With the probabilities in `RandomFaults` raised to 0.5 for a domain's disks, 1 for a region's and 0.2 for a long outage, 3 of 6,000 failed.
 Two are fixed: [an underestimated path](bug-region-underestimates-adopted-path.md) and [blocked group members](bug-absent-domain-blocks-group-members.md).
 
-The third, a `FAIL_STATIC`, has no fix and no scripted test. A switch restarted while it was disconnected for 5 s. Just after its return, the region made its domain suspect with
-`no_transit_delivery`, and reported routes through the domain as lossy. A standby that avoided the switch was replaced 3 s later. The likely cause is `BlackholeDetector`'s
-evacuation of a silent domain, on losses from before the switch's return.
+The third, a `FAIL_STATIC`, has no fix, and its number was not recorded. A switch restarted while it was disconnected for 5 s. Just after its return, the region made its domain suspect with
+`no_transit_delivery`, and reported routes through the domain as lossy. A standby that avoided the switch was replaced 3 s later. A scripted test shows the same symptom,
+with [`BlackholeDetector`'s evacuation of a silent domain](bug-silent-domain-moves-standby.md) as its cause.
+
+## The last sweep before release 0.4.0
+
+The goal was 30,000 seeds in each mode. Five shared cores and 75 minutes allowed these:
+
+| Commit | Mode | Seeds | Count | Failed |
+| --- | --- | --- | ---: | --- |
+| 70c3a093 | two tiers | 200000000-200005999 | 6,000 | none |
+| 70c3a093 | `--tiers 3` | 201000000-201005999 | 6,000 | none |
+| 70c3a093 | `--parent liar` | 202000000-202005999 | 6,000 | 202005380, `GROUP_DIVERSITY`: [fixed](bug-plan-commits-reverse-of-member.md) |
