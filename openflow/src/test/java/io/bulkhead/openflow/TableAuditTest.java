@@ -1,5 +1,6 @@
 package io.bulkhead.openflow;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 import static io.bulkhead.openflow.TestDomain.FIRST;
 import static io.bulkhead.openflow.TestDomain.MATCH;
@@ -7,6 +8,7 @@ import static io.bulkhead.softswitch.pipeline.Messages.FACTORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.openflow.DataPlane.AuditResult;
+import io.bulkhead.openflow.session.SwitchDriver;
 import io.bulkhead.openflow.wire.EntryWriter;
 import io.bulkhead.openflow.wire.Field;
 import io.bulkhead.openflow.wire.FlowMods;
@@ -18,6 +20,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
 import org.projectfloodlight.openflow.types.TableId;
@@ -102,6 +105,39 @@ class TableAuditTest {
 
         changeSegmentsFor(60);
         assertThat(replica.audits).hasSize(TestDomain.SWITCH_COUNT);
+    }
+
+    @Test
+    void restoresSegmentWithinOneCycleOfThePreviousAudit() {
+        assertThat(isSegmentRestoredWithinOneCycle(0)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void restoresSegmentWithinOneCycleDuringAReroute() {
+        assertThat(isSegmentRestoredWithinOneCycle(16)).isTrue();
+    }
+
+    /** Deletes the segments of a switch just after its audit. Another's change in the last {@code changeTickCount} ticks of the cycle. */
+    private boolean isSegmentRestoredWithinOneCycle(int changeTickCount) {
+        // The switches are audited in the order of their numbers.
+        for (long timeMs = 0; replica.audits.size() <= TRANSIT; timeMs += SwitchDriver.TICK_INTERVAL_MS) {
+            checkState(timeMs < CYCLE_MS);
+            replica.advanceTime(SwitchDriver.TICK_INTERVAL_MS);
+        }
+        OpenFlowSwitch device = domain.switches.get(TRANSIT);
+        ControllerSession tool = device.connect(reply -> {});
+        device.receiveMessage(tool, Messages.encode(FACTORY.buildHello().build()), 0);
+        device.receiveMessage(
+                tool,
+                Messages.encode(
+                        FACTORY.buildFlowDelete().setTableId(TableId.of(2)).build()),
+                0);
+        checkState(domain.sendFlowPacket().isEmpty());
+
+        replica.advanceTime(CYCLE_MS - changeTickCount * SwitchDriver.TICK_INTERVAL_MS);
+        changeSegmentsFor(changeTickCount);
+        return !domain.sendFlowPacket().isEmpty();
     }
 
     @Test

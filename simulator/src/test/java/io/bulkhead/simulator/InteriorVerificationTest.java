@@ -445,8 +445,8 @@ class InteriorVerificationTest {
         startCluster(hasRegions);
         List<List<PathRecord>> paths = listPaths();
 
-        sendFirstFragment(LOCAL);
-        sendFirstFragment(REMOTE);
+        sendFirstFragment(fabric, LOCAL);
+        sendFirstFragment(fabric, REMOTE);
         runSeconds(5);
 
         for (FlowSpec flow : flows) {
@@ -459,10 +459,37 @@ class InteriorVerificationTest {
         assertThat(listPaths()).isEqualTo(paths);
     }
 
+    /** The flood of 1,000 fragments a second enters switch a0 by another port than the flow's one fragment a second. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void floodOfFragmentsHidesNoFragmentsOfAnotherPort() {
+        checkState(getCauseBesideFragmentFlood(false) == Cause.FRAGMENTS_DROPPED);
+
+        assertThat(getCauseBesideFragmentFlood(true)).isEqualTo(Cause.FRAGMENTS_DROPPED);
+    }
+
+    private static Cause getCauseBesideFragmentFlood(boolean hasFlood) {
+        ChainFixture fixture = new ChainFixture("200 a e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        FlowSpec flood = fixture.createFlow("a", "e")
+                .setSource(ChainFixture.TWIN_ENDPOINT)
+                .build();
+        for (int timeMs = 0; timeMs < 12_000; timeMs++) {
+            if (hasFlood) {
+                sendFirstFragment(fixture.fabric, flood);
+            }
+            if (timeMs % 1_000 == 995) {
+                sendFirstFragment(fixture.fabric, flow);
+            }
+            fixture.runForMs(1);
+        }
+        return fixture.getRecord(flow).getHealth().getCause();
+    }
+
     @Test
     void failoverHidesNoFragments() {
         startCluster(false);
-        sendFirstFragment(REMOTE);
+        sendFirstFragment(fabric, REMOTE);
         runSeconds(2);
 
         failOverAllGroups();
@@ -635,7 +662,7 @@ class InteriorVerificationTest {
         return target;
     }
 
-    private void sendFirstFragment(FlowSpec flow) {
+    private static void sendFirstFragment(Fabric fabric, FlowSpec flow) {
         Endpoint source = fabric.getNetwork().getEndpoint(flow.getSource());
         ByteBuffer frame = ByteBuffer.allocate(1514).position(12).putShort((short) Frame.ETH_TYPE_IPV4);
         // Version and lengths; the flag for more fragments; TTL and UDP.

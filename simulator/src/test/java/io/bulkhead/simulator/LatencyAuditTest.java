@@ -1,12 +1,17 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
@@ -19,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain b hides the latency of its interior, and the flow must leave it for c. */
 class LatencyAuditTest {
@@ -95,6 +101,37 @@ class LatencyAuditTest {
         fixture.runForMs(20_000);
 
         assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(FlowHealth.Cause.LATENCY_EXCEEDED);
+    }
+
+    /** Release 0.3.0 stored no {@code first_leg_latency_us}. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void firstLegOfAPathFromAnEarlierReleaseCountsTowardsTheBound() {
+        checkState(getCauseAfterParentRestart(false) == FlowHealth.Cause.LATENCY_EXCEEDED);
+
+        assertThat(getCauseAfterParentRestart(true)).isEqualTo(FlowHealth.Cause.LATENCY_EXCEEDED);
+    }
+
+    /** The first leg takes 30 ms of the bound of 50 ms, and the route 40 ms after the restart. */
+    private static FlowHealth.Cause getCauseAfterParentRestart(boolean clearsFirstLegLatency) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, Map.of(), Map.of(), ParentMode.MODEL, Map.of("a", 30_000), "200 a b", "15000 b e");
+        FlowSpec flow = fixture.startFlow("a", "e");
+        fixture.runForMs(1_000);
+        Group parent = fixture.cluster.getGroup(Network.PARENT_GROUP);
+        parent.injectFault(Group.Fault.KILL, 1_000 * MILLISECOND_NS, true);
+        if (clearsFirstLegLatency) {
+            parent.editTable(LogBatch.FLOW_TABLE, value -> {
+                FlowRecord.Builder record = LogBatch.parseValue(FlowRecord.parser(), value).toBuilder();
+                record.getPathsBuilderList().forEach(path -> path.clearFirstLegLatencyUs());
+                return record.build().toByteString();
+            });
+        }
+        fixture.runForMs(10_000);
+
+        fixture.fabric.setExtraLatency(fixture.getWire("b-e"), 25 * MILLISECOND_NS);
+        fixture.runForMs(60_000);
+        return fixture.getRecord(flow).getHealth().getCause();
     }
 
     @Test

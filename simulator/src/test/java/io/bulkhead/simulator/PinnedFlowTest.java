@@ -5,6 +5,7 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
@@ -13,6 +14,7 @@ import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.simulator.OperationsClient.Target;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Group;
@@ -22,6 +24,7 @@ import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Walk;
 import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Scheduler;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -314,6 +317,49 @@ class PinnedFlowTest {
 
         assertThat(Stream.of("flow-1", "flow-2").map(simulation.getOperator()::findState))
                 .containsExactlyInAnyOrder(FlowState.INSTALLED, FlowState.REFUSED);
+    }
+
+    /** Release 0.3.0 also recorded the neighbours of a lost path from before a join. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void pairFromAnEarlierReleaseDoesNotLetMembersShareALink() {
+        checkState(countInstalledMembersOnOneLink(false) == 1);
+
+        assertThat(countInstalledMembersOnOneLink(true))
+                .as("the members on the link")
+                .isOne();
+    }
+
+    /** The second flow joins the group from the first flow's link. Both links fail, and only that one returns. */
+    private static long countInstalledMembersOnOneLink(boolean storesPairFromBeforeJoin) {
+        ChainFixture fixture = new ChainFixture("200 a a");
+        FlowSpec first =
+                fixture.putFlow(fixture.createFlow("a", "a").setPinned(true).setDiversityGroup("pair"), 1_000);
+        FlowSpec.Builder joining = fixture.createFlow("a", "a").setPinned(true);
+        FlowSpec second = fixture.putFlow(joining, 1_000);
+        // As PinnedPaths.computePairId, for two paths without a route.
+        long pairId = Stream.of(first, second)
+                .mapToLong(flow -> HashCommon.murmurHash3(
+                        fixture.getRecord(flow).getPaths(0).getFirstLegId()))
+                .sum();
+        fixture.putFlow(joining.setPinned(false).setDiversityGroup("pair"), 2_000);
+        Group parent = fixture.cluster.getGroup(Network.PARENT_GROUP);
+        parent.injectFault(Group.Fault.KILL, SECOND_NS, true);
+        if (storesPairFromBeforeJoin) {
+            parent.editTable(LogBatch.FLOW_TABLE, value -> {
+                FlowRecord record = LogBatch.parseValue(FlowRecord.parser(), value);
+                return record.getSpec().getId().equals(second.getId())
+                        ? record.toBuilder().addGroupPairIds(pairId).build().toByteString()
+                        : value;
+            });
+        }
+        fixture.runForMs(10_000);
+
+        List.of("a", "a-a").forEach(fixture::cutLink);
+        fixture.runForMs(2_500);
+        fixture.repairLink("a");
+        fixture.runForMs(10_000);
+        return Stream.of(first, second).filter(fixture::isForwarding).count();
     }
 
     private static void assertRestored(Simulation simulation, List<FlowSpec> flows, boolean changesLeaders) {

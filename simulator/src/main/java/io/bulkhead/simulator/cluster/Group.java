@@ -2,6 +2,7 @@ package io.bulkhead.simulator.cluster;
 
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
+import com.google.protobuf.ByteString;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.leadership.HandoverPolicy;
 import io.bulkhead.controller.leadership.HandoverPolicy.Downstream;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,6 +143,11 @@ public final class Group {
     /** Makes the store that of a release without {@code table}. The group must have no leader. */
     public void clearTable(int table) {
         store.clearTable(table);
+    }
+
+    /** Makes the values of {@code table} those of an earlier release. The group must have no leader. */
+    public void editTable(int table, UnaryOperator<ByteString> editor) {
+        store.editTable(table, editor);
     }
 
     public StoreContents copyStore() {

@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,10 @@ public final class ReplicatedStore {
 
     public void clearTable(int table) {
         tables.remove(table);
+    }
+
+    public void editTable(int table, UnaryOperator<ByteString> editor) {
+        tables.getOrDefault(table, Long2ObjectMaps.emptyMap()).replaceAll((key, value) -> editor.apply(value));
     }
 
     public void raiseTermForRestore() {

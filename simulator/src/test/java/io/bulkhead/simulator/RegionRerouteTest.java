@@ -1,0 +1,82 @@
+package io.bulkhead.simulator;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.bulkhead.simulator.ChainFixture.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.simulator.ScriptedLiar.Script;
+import io.bulkhead.simulator.runtime.Conditions;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Reroutes around a faulty region, or a faulty domain in a region. A failed set-up throws no AssertionError. */
+class RegionRerouteTest {
+
+    private static final long MAX_REROUTE_MS = 2_000;
+    private static final long TOLERANCE_MS = 200;
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void lyingRegionDelaysARerouteNoLongerThanALyingDomain() {
+        long controlMs = measureRerouteMsBesideLiar("x");
+        checkState(controlMs < MAX_REROUTE_MS);
+
+        assertThat(measureRerouteMsBesideLiar("middle")).isLessThan(Math.min(MAX_REROUTE_MS, controlMs + TOLERANCE_MS));
+    }
+
+    /** The liar is domain x, or a region of only x. It answers each reservation just before the deadline, and forwards only probes. */
+    private static long measureRerouteMsBesideLiar(String liarId) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                liarId.equals("x") ? Map.of() : Map.of("x", liarId),
+                "200 a b f",
+                "400 a x f",
+                "500 a x f",
+                "600 a x f",
+                "3000 a c f");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "f"), 2_000);
+        fixture.startTraffic(flow);
+        Script liar = fixture.liar.getScript(liarId);
+        liar.reportFilter = report -> {
+            fixture.scheduler.schedule(
+                    950 * MS, () -> liar.sendReport(Report.newBuilder().addAllReplies(report.getRepliesList())));
+            return report.toBuilder().clearReplies().build();
+        };
+        fixture.cluster.setLie(liarId, Optional.of(Lie.of(Behavior.SELECTIVE_BLACKHOLE)));
+
+        fixture.cutLink("a-b");
+        return fixture.measureMsUntil(() -> fixture.isRoutedThrough(flow, "c"));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowLeavesABlackholeInARegionWithinTwoSeconds() {
+        checkState(measureMsInBlackhole(Map.of()) < MAX_REROUTE_MS);
+
+        assertThat(measureMsInBlackhole(Maps.toMap(List.of("g", "h", "k", "m", "x", "y"), id -> "middle")))
+                .isLessThan(MAX_REROUTE_MS);
+    }
+
+    /** Domain x has true costs and forwards only probes. Four paths cross it, and a longer one through h and y avoids it. */
+    private static long measureMsInBlackhole(Map<String, String> regionIds) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, regionIds, "200 a h x e", "300 a g x", "400 a k x", "500 a m x", "3000 h y e");
+        FlowSpec flow = fixture.startFlow("a", "e");
+        fixture.runForMs(2_000);
+        checkState(fixture.isRoutedThrough(flow, "x"));
+
+        fixture.dropPackets(
+                true,
+                wire -> wire.from().getDomain().equals("x")
+                        && !wire.to().getDomain().equals("x"));
+        return fixture.measureMsUntil(() -> fixture.isForwarding(flow) && !fixture.isRoutedThrough(flow, "x"));
+    }
+}

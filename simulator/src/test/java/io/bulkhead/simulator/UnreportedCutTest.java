@@ -1,0 +1,71 @@
+package io.bulkhead.simulator;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.bulkhead.simulator.ChainFixture.MS;
+import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.Diversity;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Link;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.simulator.cluster.Group;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Cuts of interior links that no switch reports to a controller. A failed set-up throws no AssertionError. */
+class UnreportedCutTest {
+
+    /** Without BFD, the ports of a link that drops all frames stay live. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowOnACutLinkWithoutBfdIsNotOk() {
+        checkState(!isOkAfterCut(true));
+
+        assertThat(isOkAfterCut(false))
+                .as("the flow shows ok 5 s after the cut")
+                .isFalse();
+    }
+
+    private static boolean isOkAfterCut(boolean hasBfd) {
+        ChainFixture fixture = new ChainFixture("200 a e");
+        FlowSpec flow = fixture.startFlow("a", "a");
+        if (hasBfd) {
+            fixture.cutLink("a");
+        } else {
+            Link link = fixture.getWire("a").link();
+            fixture.dropPackets(false, wire -> wire.link().equals(link));
+        }
+        fixture.runForMs(5_000);
+        FlowRecord record = fixture.getRecord(flow);
+        return record.getState() == FlowState.INSTALLED && record.getHealth().getLevel() == FlowHealth.Level.OK;
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowLeavesACutLinkInADestinationDomainWithoutControllers() {
+        checkState(isForwardingAfterCutInDestination(true));
+
+        assertThat(isForwardingAfterCutInDestination(false))
+                .as("the flow has left the cut link")
+                .isTrue();
+    }
+
+    /** The flow's standby has the other boundary link, and the other interior link of e. */
+    private static boolean isForwardingAfterCutInDestination(boolean hasControllers) {
+        ChainFixture fixture = new ChainFixture("200 a e", "400 a e", "900 e e");
+        FlowSpec flow = fixture.putFlow(
+                fixture.createFlow("a", "e").setSource(getEndpointId("a", 1)).addDiversity(Diversity.LINK), 1_000);
+        fixture.startTraffic(flow);
+        checkState(fixture.isForwarding(flow));
+        if (!hasControllers) {
+            fixture.cluster.getGroup("e").injectFault(Group.Fault.KILL, 60_000 * MS, true);
+        }
+
+        fixture.cutLink("e");
+        fixture.runForMs(20_000);
+        return fixture.isForwarding(flow);
+    }
+}
