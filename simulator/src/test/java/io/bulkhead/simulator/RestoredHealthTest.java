@@ -215,11 +215,25 @@ class RestoredHealthTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void lossyFlowThatIsIdleAfterARestartIsNeverOk() {
         checkState(collectLevelsOfIdleLossyFlow(false).equals(Set.of(Level.DEGRADED)));
 
         assertThat(collectLevelsOfIdleLossyFlow(true)).doesNotContain(Level.OK);
+    }
+
+    @Test
+    void lossOfAnIdleFlowThatEndsDuringARestartExpires() {
+        ChainFixture fixture = new ChainFixture("200 a b");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "b"), 1_000);
+        impairWire(fixture, fixture.getWire("a-b"), Cause.PACKET_LOSS, 0.3);
+        sendTraffic(fixture, flow, 20_000);
+        checkState(fixture.getRecord(flow).getHealth().getCause() == Cause.PACKET_LOSS);
+
+        killGroup(fixture, Network.PARENT_GROUP, 1_000);
+        fixture.dropPackets(false, unused -> false);
+        fixture.runForMs(610_000);
+
+        assertThat(fixture.getRecord(flow).hasHealth()).isFalse();
     }
 
     /** Probes pass, so the loss cannot be measured during the 80 s in which the flow sends nothing. */

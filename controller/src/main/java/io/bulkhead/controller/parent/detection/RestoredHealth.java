@@ -16,10 +16,20 @@ final class RestoredHealth {
     /** Covers a series of {@link LatencyAuditor}'s audits, which is the slowest measurement. */
     private static final long MEASUREMENT_TIMEOUT_NS = 60_000 * Timing.MS;
 
+    /** An idle route's loss ends after 512 probes, as in a controller that has measured it. */
+    private static final long LOSS_TIMEOUT_NS = 600_000 * Timing.MS;
+
     private static final FlowHealth UNVERIFIED = ChildFindings.createHealth(Level.UNKNOWN, Cause.PATH_UNVERIFIED);
 
     /** {@code measuredPaths} are those whose impairment may be the cause of {@code health}, or hidden by it. */
     private record Entry(Flow flow, FlowHealth health, List<Path> measuredPaths) {
+        long getTimeoutNs() {
+            boolean mayBeLossy = health.getCause() == Cause.PACKET_LOSS
+                    && measuredPaths.stream()
+                            .anyMatch(path -> isActive(path) && path.route != null && path.route.mayBeLossy());
+            return mayBeLossy ? LOSS_TIMEOUT_NS : MEASUREMENT_TIMEOUT_NS;
+        }
+
         boolean needsMeasurement() {
             return measuredPaths.equals(listMeasuredPaths(flow, health))
                     && measuredPaths.stream().noneMatch(path -> isActive(path) && path.findImpairment() != null)
@@ -35,7 +45,7 @@ final class RestoredHealth {
     private final List<Route> markedRoutes = new ArrayList<>();
     private boolean isAwaitingChildren;
     private boolean hasDownFlows;
-    private long measurementDeadlineNs;
+    private long measurementStartNs;
 
     RestoredHealth(UpdateEngine engine) {
         this.engine = engine;
@@ -73,7 +83,7 @@ final class RestoredHealth {
 
     void endWaitForChildren(long nowNs) {
         isAwaitingChildren = false;
-        measurementDeadlineNs = nowNs + MEASUREMENT_TIMEOUT_NS;
+        measurementStartNs = nowNs;
         releaseMeasuredFlows(nowNs);
     }
 
@@ -83,7 +93,7 @@ final class RestoredHealth {
             return;
         }
         entries.removeIf(entry -> {
-            boolean isReleased = nowNs - measurementDeadlineNs >= 0 || !entry.needsMeasurement();
+            boolean isReleased = nowNs - measurementStartNs >= entry.getTimeoutNs() || !entry.needsMeasurement();
             if (isReleased) {
                 engine.setRestoredHealth(entry.flow, null);
             }
