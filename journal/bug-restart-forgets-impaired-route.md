@@ -10,12 +10,11 @@
 
 **Cost.** Only these flows are scanned, twice a second.
 
-**Limit.** A flow still shows `ok` meanwhile if the measurement takes over 60 s, as with an idle flow or, by reading, many slow routes, or if a worse health, such as `unknown`, hid the cause.
+**Limit.** A flow still shows `ok` meanwhile if the audit of its latency takes over 60 s, as with many slow routes (by reading), or if a worse health, such as `unknown`, hid the cause.
 
 **Tests.** In `RestoredHealthTest`: `flowOnASlowBoundaryLinkStaysDegradedUntilItsRepair`, and `latencyThatEndsDuringARestartExpires` for the timeout.
 
-**Expected to fail:** `RestoredHealthTest.lossyFlowThatIsIdleAfterARestartIsNeverOk`, `RestoredHealthTest.slowFlowThatWasUnknownAtARestartIsNeverOk`.
-Without the restart, neither flow shows `ok`.
+**Expected to fail:** `RestoredHealthTest.slowFlowThatWasUnknownAtARestartIsNeverOk`. Without the restart, the flow never shows `ok`.
 
 ## An impaired standby showed `ok`
 
@@ -40,3 +39,20 @@ A flow that crosses no boundary link of the group needs only its children's repo
 A slower flow can still need the timeout.
 
 **Test.** `RestoredHealthTest.flowThatIsRepairedDuringARestartIsOkOnceItIsMeasured`, and `flowThatIsNotRepairedStaysDegraded` for the opposite case.
+
+## An idle lossy flow showed `ok` after 60 s
+
+**Cause.** A running parent ends an idle route's loss after 512 probes, or about 10 minutes. The restored health ended after 60 s.
+
+**Fix.** A restored `packet_loss` has a timeout of 10 minutes while the loss of an active path's route is not ruled out.
+
+**Cost.** An idle or slow flow that is repaired during the restart shows `degraded` for up to 10 minutes, also if a domain had found the loss.
+
+**Tests.** `RestoredHealthTest.lossyFlowThatIsIdleAfterARestartIsNeverOk`, and `lossOfAnIdleFlowThatEndsDuringARestartExpires` for the timeout.
+
+## Failed attempt, for a flow that was `unknown`
+
+A record stores only the worst health, so it is the same for a slow and a healthy flow. The attempt kept every restored `unknown` until its routes had a complete audit.
+The test passed, but healthy flows paid for it. In the simulator, after their source and the parent had returned, one flow was `unknown` for 11.4 s instead of 0.4 s,
+and 200 flows on their own routes for over 60 s instead of 0.2 s. Any outage of a child and the parent together would do that, so it was dropped.
+A fix without that cost needs the hidden cause in the flow's record, which changes the format.
