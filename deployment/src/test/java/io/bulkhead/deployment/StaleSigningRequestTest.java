@@ -36,7 +36,7 @@ final class StaleSigningRequestTest {
         }
 
         // Rejecting the request with an IOException would also be correct.
-        catchIOException(() -> certificates.sign("north", requestFiles, root.resolve("signed-again")));
+        var unused = catchIOException(() -> certificates.sign("north", requestFiles, root.resolve("signed-again")));
 
         assertThat(certificates.revokeSuperseded()).map(Identity::name).isEmpty();
     }
