@@ -116,3 +116,8 @@ The goal was 30,000 seeds in each mode. Five shared cores and 75 minutes allowed
 | 70c3a093 | two tiers | 200000000-200005999 | 6,000 | none |
 | 70c3a093 | `--tiers 3` | 201000000-201005999 | 6,000 | none |
 | 70c3a093 | `--parent liar` | 202000000-202005999 | 6,000 | 202005380, `GROUP_DIVERSITY`: [fixed](bug-plan-commits-reverse-of-member.md) |
+| 300e7a39 | two tiers | 200006000-200007499 | 1,500 | none |
+| 300e7a39 | `--tiers 3` | 201006000-201007499 | 1,500 | none |
+| 300e7a39 | `--parent liar` | 202006000-202006999 | 1,000 | none |
+
+Commit 300e7a39 has that fix, and those for [910035](bug-unread-prefix.md) and [31544808](bug-activated-route-unverified.md).
