@@ -11,8 +11,14 @@ route, and so timed packets out as if the route had no latency.
 
 **Cost.** A liar that claims over 250 ms can hold a flow up for longer than one deadline, if the flow's bound admits that latency and it has no shorter path.
 
-**Limit.** A transit region does not count the latency of its domains' legs. In the simulator, a route with 0.8 s inside the region's domains stayed for 60 s of traffic. With 3 s, the
+**The legs of a region's domains.** A region did not count their latency. In the simulator, a route with 0.8 s inside the region's domains stayed for 60 s of traffic. With 3 s, the
 region failed it 16 times and the flow had no path at the end; with 8 s, the flow was refused. All three stayed without regions.
-`LongRouteTest.routeWithSecondsOfLatencyInsideTheDomainsOfATransitRegionIsInstalled` is expected to fail. No fix was attempted.
 
-**Test.** `LongRouteTest`.
+A region now keeps the latency that it has offered for each leg, and an inherited route's latency is at least their sum. The least offer counts, so a domain cannot
+lengthen the region's timeout beyond what the parent was told. Advertised costs would survive a failover, but a domain can raise those at will.
+The region's packet timeouts grow by that latency, as the top group's do. No message or format changed.
+
+**Limit.** The offers are not logged, which would take a new field. A new leader of the region failed the route with 3 s once, when its traffic began, and the next route stayed.
+A route that carried traffic throughout the failover stayed. `regionFailoverFailsNoRouteForTheLatencyOfItsDomains` is expected to fail.
+
+**Test.** `LongRouteTest`. Without the second fix, `routeWithSecondsOfLatencyInsideTheDomainsOfATransitRegionIsInstalled` fails, and 3 of the 6 cases of `regionFailsNoRouteForTheLatencyOfItsDomains`.

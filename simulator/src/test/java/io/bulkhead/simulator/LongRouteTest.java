@@ -78,7 +78,6 @@ class LongRouteTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void routeWithSecondsOfLatencyInsideTheDomainsOfATransitRegionIsInstalled() {
         checkState(installFlowThroughSlowDomains(Map.of()) == FlowState.INSTALLED);
 
@@ -86,8 +85,55 @@ class LongRouteTest {
                 .isEqualTo(FlowState.INSTALLED);
     }
 
-    /** The interior links of b and c have 1.5 s of latency each. */
+    @ParameterizedTest
+    @CsvSource({"a,e,false", "a,e,true", "b,e,false", "b,e,true", "a,c,false", "b,c,false"})
+    void regionFailsNoRouteForTheLatencyOfItsDomains(String sourceId, String destinationId, boolean isBidirectional) {
+        ChainFixture fixture = createSlowDomains(Map.of("b", "middle", "c", "middle"));
+        FlowSpec flow = fixture.putFlow(
+                fixture.createFlow(sourceId, destinationId)
+                        .setBidirectional(isBidirectional)
+                        .setMaxLatencyUs(5_000_000),
+                20_000);
+        fixture.startTraffic(flow);
+        if (isBidirectional) {
+            fixture.startTraffic(flow.toBuilder()
+                    .setSource(flow.getDestination())
+                    .setDestination(flow.getSource())
+                    .build());
+        }
+        fixture.runForMs(60_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isZero();
+        assertThat(fixture.getParentMetric("bulkhead_lossy_routes_total")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void regionFailoverFailsNoRouteForTheLatencyOfItsDomains() {
+        ChainFixture fixture = createSlowDomains(Map.of("b", "middle", "c", "middle"));
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e").setMaxLatencyUs(5_000_000), 20_000);
+        checkState(fixture.getParentMetric("bulkhead_failed_routes_total") == 0);
+
+        fixture.cluster.getGroup("middle").injectFault(Group.Fault.KILL, 0, false);
+        fixture.runForMs(10_000);
+        fixture.startTraffic(flow);
+        fixture.runForMs(60_000);
+
+        checkState(fixture.getRecord(flow).getState() == FlowState.INSTALLED);
+        assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isZero();
+    }
+
     private static FlowState installFlowThroughSlowDomains(Map<String, String> regionIds) {
+        ChainFixture fixture = createSlowDomains(regionIds);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e").setMaxLatencyUs(5_000_000), 20_000);
+        fixture.startTraffic(flow);
+        fixture.runForMs(60_000);
+        return fixture.getRecord(flow).getState();
+    }
+
+    /** The interior links of b and c have 1.5 s of latency each. */
+    private static ChainFixture createSlowDomains(Map<String, String> regionIds) {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST,
                 regionIds,
@@ -96,9 +142,6 @@ class LongRouteTest {
                 Map.of("b", 1_500_000, "c", 1_500_000),
                 "200 a b c e");
         fixture.runForMs(10_000);
-        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e").setMaxLatencyUs(5_000_000), 20_000);
-        fixture.startTraffic(flow);
-        fixture.runForMs(60_000);
-        return fixture.getRecord(flow).getState();
+        return fixture;
     }
 }

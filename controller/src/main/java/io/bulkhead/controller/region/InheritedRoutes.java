@@ -254,6 +254,7 @@ final class InheritedRoutes implements RouteTable.Listener {
         Route route = context.engine().requests.addInheritedRoute(record, rateKbps, isOverbooked, nowNs);
         entries.put(route.label, new Entry(route, routeLegs, false));
         legs.acquireLegs(routeLegs);
+        route.setLegLatencyUs(legs.sumLatenciesUs(routeLegs));
         return route;
     }
 
@@ -284,6 +285,7 @@ final class InheritedRoutes implements RouteTable.Listener {
         Route route = context.engine().requests.replaceInheritedRoute(entry.route(), record, nowNs);
         entries.put(route.label, new Entry(route, routeLegs, entry.isAdopted()));
         legs.acquireLegs(routeLegs);
+        route.setLegLatencyUs(legs.sumLatenciesUs(routeLegs));
         legs.releaseLegs(entry.legs());
         return route;
     }

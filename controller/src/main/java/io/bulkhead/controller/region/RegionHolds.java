@@ -4,6 +4,7 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.update.UpdateEngine;
+import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.routing.RegionLeg;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -74,6 +75,11 @@ final class RegionHolds {
     void setLegs(long flowKey, List<RegionLeg> heldLegs) {
         getHold(flowKey).legs = heldLegs;
         legs.acquireLegs(heldLegs);
+    }
+
+    /** Follows {@link #setLegs} for all legs of {@code answer}. */
+    void recordLatencies(LegAnswer answer) {
+        answer.getLegsList().forEach(legs::recordLatencies);
     }
 
     private Hold getHold(long flowKey) {

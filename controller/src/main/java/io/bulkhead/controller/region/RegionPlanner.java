@@ -513,6 +513,7 @@ final class RegionPlanner {
             if (request.isBidirectional()) {
                 holds.setLegs(reserve.getReverseFlowKey(), answered.reverseLegs());
             }
+            holds.recordLatencies(answered.answer());
         }
         report.editAwaited()
                 .addReplies(ReserveReply.newBuilder()

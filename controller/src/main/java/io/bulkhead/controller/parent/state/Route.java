@@ -74,6 +74,10 @@ public final class Route {
     public final long createdNs;
 
     private final long linkLatencyUs;
+
+    /** Of an inherited route: the latency that the region has offered for its visits, or 0 if it is unknown. */
+    private long legLatencyUs;
+
     /** In no particular order. {@link Path#routeIndex} is each one's index. */
     public final List<Path> paths = new ArrayList<>(2);
 
@@ -317,10 +321,14 @@ public final class Route {
         return awaitedSinceNs != Long.MAX_VALUE;
     }
 
-    /** Returns the latency of a path on the route, or at least that of its links: a region knows no whole inherited path. */
+    public void setLegLatencyUs(long latencyUs) {
+        legLatencyUs = latencyUs;
+    }
+
+    /** Returns the latency of a path on the route, or at least that of its links or legs: a region knows no whole inherited path. */
     public long getLatencyNs() {
         long pathLatencyUs = paths.isEmpty() ? 0 : paths.get(0).getRecord().getLatencyUs();
-        return QueueModel.getDrainedLatencyNs(Math.max(pathLatencyUs, linkLatencyUs));
+        return QueueModel.getDrainedLatencyNs(Math.max(pathLatencyUs, Math.max(linkLatencyUs, legLatencyUs)));
     }
 
     public long getProbeWaitNs(long nowNs) {
