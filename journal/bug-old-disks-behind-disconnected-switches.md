@@ -31,14 +31,20 @@ The link showed `drained` while the flow forwarded on it, and the flow was remov
 
 With empty disks and regions, the last two rows went from 2 to 1, and from 1 to 0.
 
+**New flows took the lost route's label.** With regions, one run with new flows still lost the flow. The trace: the top group issued label 16 again, which no Hello had listed, since a region lists only
+the routes that it has traced. The new route's probe followed the lost hop and timed out, and the failure of route 16 removed the lost path.
+A leader now skips between 1/8 and 3/8 of its labels, once, when it marks its log unverified, or when a region loses state while the log records unused elements for it.
+In 100 other random sets with three new flows, the runs that lost the flow went from 15 to 0 with old disks, and from 14 to 3 with empty disks. Two of the three were traced to the second limit below, and one of those had passed before.
+
 **Limits.**
 
 - With regions, only the leader knows that its log is unverified. The next one takes the regions for intact, and removes the flow.
   Recording a region's endpoints too would let one of its domains block it until a restore, after no more than a failover while the other regions are absent. Telling the two apart needs a new field in the log or the Hello.
-- With regions, one run with new flows still lost the flow, with old and with empty disks. It was not traced. The likely cause is that a new flow takes the lost route's label.
+- With regions and empty disks, a new flow's hop at a region's port ends the record that the port is unused. If that region then traces the lost route before the source's region reports the flow, the top group removes the hops.
+  Marking each region that loses state under a log that began empty should keep them, but it would also keep deleted flows' hops beside a switch that never connects. It was not tried.
 
 **Cost.** A power loss of all switches together with a new top leader also leaves the log unverified. Until a domain's last switch returns, its drain stays unconfirmed, each of its interior links keeps 1 kbit/s free,
 and its neighbours keep the excess hops that begin at it. It connects again after each read. A switch that then has a deleted flow's entry, which only tampering or its removal from the network can leave, makes its domain wait for a restore.
-No message or format changed.
+No message or format changed. The fix also [kept deleted flows' hops](bug-absent-switch-keeps-deleted-hops.md) beside a switch that had never connected.
 
-**Tests.** `UnverifiedLogTest`, in which `laterFlowOfARegionStaysAcrossFailovers` and `newFlowsDisplaceNoFlowOfLateSwitches` are expected to fail. In `UnconfirmedLogTest`: `linkBetweenUnreadSwitchesIsUnconfirmedWhenEveryGroupHasOldDisks` and `flowStaysWhenItsSwitchesReconnectToGroupsWithOldDisks`.
+**Tests.** `UnverifiedLogTest`, in which `laterFlowOfARegionStaysAcrossFailovers` and `lostHopAtAPortOfANewFlowStaysAfterEmptyDisks` are expected to fail. `newFlowsDisplaceNoFlowOfLateSwitches` and `newFlowTakesNoLostLabelAfterEmptyDisks` cover the labels. In `UnconfirmedLogTest`: `linkBetweenUnreadSwitchesIsUnconfirmedWhenEveryGroupHasOldDisks` and `flowStaysWhenItsSwitchesReconnectToGroupsWithOldDisks`.

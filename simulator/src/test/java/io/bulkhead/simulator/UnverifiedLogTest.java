@@ -11,6 +11,7 @@ import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.List;
@@ -73,7 +74,6 @@ class UnverifiedLogTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void newFlowsDisplaceNoFlowOfLateSwitches() {
         chain = createChain(true);
         FlowSpec flow = loseFlow(true, "d", "a0 a1 b0 c0 d1");
@@ -86,6 +86,70 @@ class UnverifiedLogTest {
         reconnectSwitches();
 
         assertThat(chain.isForwarding(flow)).isTrue();
+    }
+
+    @Test
+    void newFlowTakesNoLostLabelAfterEmptyDisks() {
+        chain = createChain(true);
+        FlowSpec flow = loseFlow(false, "d", "a0 a1 b0 c0 d0 d1");
+        chain.putFlow(chain.createFlow("b", "c"), 1_000);
+
+        listSwitches("a0 b0 c0").forEach(node -> node.getHost().setIsolated(false));
+        chain.runForMs(10_000);
+        reconnectSwitches();
+
+        assertThat(chain.isForwarding(flow)).isTrue();
+    }
+
+    /** The new flow from b to c uses the port at which the lost route enters east, and east reads that route first. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void lostHopAtAPortOfANewFlowStaysAfterEmptyDisks() {
+        chain = createChain(true);
+        FlowSpec flow = loseFlow(false, "d", "a0 b1 c1 d0 d1");
+        chain.putFlow(chain.createFlow("c", "d"), 1_000);
+        chain.putFlow(chain.createFlow("b", "c"), 1_000);
+        chain.putFlow(chain.createFlow("d", "d"), 1_000);
+
+        listSwitches("b1 c1 d0").forEach(node -> node.getHost().setIsolated(false));
+        chain.runForMs(10_000);
+        reconnectSwitches();
+
+        assertThat(chain.isForwarding(flow)).isTrue();
+    }
+
+    /** No disk is lost, but the log records the endpoints of a0 as unread. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void switchThatNeverConnectedKeepsNoHopOfADeletedFlow(boolean restartsAfterDelete) {
+        chain = new ChainFixture(
+                Conditions.FAST,
+                Map.of(),
+                Map.of(),
+                ParentMode.MODEL,
+                Map.of(),
+                fixture ->
+                        fixture.fabric.getDomainSwitches("a").get(0).getHost().setIsolated(true),
+                "200 a b");
+        chain.runForMs(10_000);
+        FlowSpec flow =
+                chain.putFlow(chain.createFlow("a", "b").setSource(NetworkBuilder.getEndpointId("a", 1)), 2_000);
+        checkState(chain.isForwarding(flow));
+        restartParent();
+
+        chain.cluster.getGroup("b").injectFault(Group.Fault.KILL, 20 * SECOND_NS, true);
+        chain.deleteFlow(flow, 5_000);
+        if (restartsAfterDelete) {
+            restartParent();
+        }
+        chain.runForMs(30_000);
+
+        assertThat(chain.cluster
+                        .getGroup("b")
+                        .collectMetrics()
+                        .get("bulkhead_domain_hops")
+                        .longValue())
+                .isZero();
     }
 
     @Test

@@ -344,6 +344,9 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         }
         boolean hasReadNoDomain = foreignRules.hasReadNoDomain(child, hello);
         witnesses.recordHello(child, hello.getHasLostState(), hasReadNoDomain);
+        if (hello.getHasLostState()) {
+            foreignRules.onStateLost(child);
+        }
         if (hello.getHasLostState() && foreignRules.hasForeignRule(child, hello)) {
             // The child's word blocks only itself, so it counts as no rejection.
             awaitRestore(child);

@@ -100,6 +100,7 @@ final class ForeignRules {
      * is old. A region's endpoints are not recorded, since one of its domains could then block it.
      */
     void markLogUnverified() {
+        skipLostLabels();
         for (Child child : context.children().getAll()) {
             if (child.hasHadSession()) {
                 continue;
@@ -110,6 +111,18 @@ final class ForeignRules {
                 setUnusedElements(child, unused.toBuilder().clearEndpoints().addAllEndpoints(listEndpoints(child)));
             }
         }
+    }
+
+    /** A region with empty disks accepts an empty log before it notices its loss, so that log never counts as unverified. */
+    void onStateLost(Child child) {
+        if (child.isRegion && !records.getUnusedElements(child).equals(UnusedElements.getDefaultInstance())) {
+            skipLostLabels();
+        }
+    }
+
+    /** No Hello lists a hop on an unread switch, or one that a region cannot trace yet, so a new route could take its label. */
+    private void skipLostLabels() {
+        context.counters().skipLostLabels(context.environment().getRandom());
     }
 
     /** Precedes the synchronization of {@code hello}, which ends the disputes of a child that has read everything. */

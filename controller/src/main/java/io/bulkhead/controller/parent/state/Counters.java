@@ -19,6 +19,7 @@ public final class Counters {
     private final long versionBits;
     private final int minLabel;
     private final int maxLabel;
+    private boolean hasSkippedLabels;
 
     public Counters(StoreContents store, BoundaryTopology topology) {
         int depth = topology.getInventory().getDepth();
@@ -58,6 +59,26 @@ public final class Counters {
     /** Its effect does not add up, so a child's unproven claim may cause it. */
     public void skipLostKeys(long wallTimeMs) {
         values.setKey(Math.max(values.getKey(), wallTimeMs * MAX_KEYS_PER_MS));
+    }
+
+    /**
+     * Skips, once for each leader, the labels that a lost log may have issued after this one. The distance is random, since
+     * that log may have skipped too, and exceeds the range of {@link #isRecentLabel}.
+     */
+    public void skipLostLabels(RandomGenerator random) {
+        if (!hasSkippedLabels) {
+            hasSkippedLabels = true;
+            int count = getLabelCount();
+            int index = Math.max(0, values.getRouteLabel() - minLabel) + random.nextInt(count / 8, 3 * count / 8);
+            values.setRouteLabel(minLabel + index % count);
+        }
+    }
+
+    /** Returns whether {@code label} is among the latest that this log has issued. None is, once this leader has skipped labels. */
+    public boolean isRecentLabel(int label) {
+        return !hasSkippedLabels
+                && values.getRouteLabel() >= minLabel
+                && Math.floorMod(values.getRouteLabel() - label, getLabelCount()) < getLabelCount() / 16;
     }
 
     public boolean isRecovering() {

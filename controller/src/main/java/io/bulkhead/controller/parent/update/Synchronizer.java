@@ -85,8 +85,10 @@ final class Synchronizer {
         int exit = topology.findExit(reduction.domain(), reduction.hop().getEntryPort());
         Child upstream = exit < 0 ? null : context.children.getChild(topology.getToDomain(exit));
         int label = reduction.hop().getRouteLabel();
+        // A switch that has never connected marks its domain too, and must not keep the hops of this log's own routes.
+        boolean isOwnLabel = context.parent.counters().isRecentLabel(label);
         if (upstream != null
-                && (upstream.isAwaitingRestore() || upstream.mayHaveLaterRules())
+                && (upstream.isAwaitingRestore() || (upstream.mayHaveLaterRules() && !isOwnLabel))
                 && disputedLabels.putIfAbsent(label, upstream) == null) {
             routes.getLingeringLabels().add(label);
         }
