@@ -42,6 +42,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A large plan [precedes an urgent flow](bug-plan-overtakes-urgent-flow.md) for which it has no path.
 - A plan of any size precedes an urgent flow [whose planned detour fails too](bug-plan-overtakes-flow-with-failed-detour.md).
 - Beside flapping links, a plan trusts [a refusal that a repair has outdated](bug-outdated-planned-refusal.md).
+- The entries that a plan withholds for an outdated refusal [lose their order of priority](bug-withheld-plan-loses-priority-order.md).
 - A repair that searches again, or awaits a domain's failover, [loses capacity to lower priorities](bug-contention-reverses-priority.md).
 - A region's repairs do not wait for [more urgent ones](bug-repair-order.md) of the top group on the links inside a domain.
 - A flow that joins a full plan [evicts no wider one](bug-repair-order.md) of its priority.
@@ -55,7 +56,8 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
   its loss, and the top group then replaced a healthy path. See [Lost state](lost-state.md).
 - Five seeds with lost disks ended with an overbooked link or an excess reservation, and no longer replay. [One cause](bug-overbooked-link-after-recovery.md) of that symptom is fixed. In another seed, a flow that delivered nothing
   stayed for 30 s on a region's child with `session_flap`.
-- If every group returns with old disks while the later flows' [switches are disconnected](bug-old-disks-behind-disconnected-switches.md), a failover of the top group loses the flows of regions, and new flows can displace them.
+- If every group returns with old disks while the later flows' [switches are disconnected](bug-old-disks-behind-disconnected-switches.md), a failover of the top group loses the flows of regions. With empty disks, so can a new flow at the same port.
+- A [copy that resumes with its ID alone](bug-resumed-copy-omits-flows.md) can miss flows after the parent returns with old disks.
 
 ## Lost packets
 
@@ -63,7 +65,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - [Fragmented datagrams](bug-fragments-lost-while-ok.md) are dropped, and [unpadded frames](bug-unpadded-frames.md) can overload a link.
 - Meters round up, and no ledger reserves the excess: 1 kbit/s for each flow, and 2 kbit/s for each route.
 - A new parent generation [allows a draining path only 4 s](bug-move-drops-queued-packets.md), whatever its latency. Seen once: a restart shortened the drain of an 18 s first leg to 15 s.
-- A transit region [does not count its domains' legs](bug-long-route-refused.md) in a route's latency. With 3 s in them, it fails a working route.
+- After a failover, a region [does not count its domains' legs](bug-long-route-refused.md) in the latency of earlier routes. With 3 s in them, it fails a working route once.
 - A table audit takes over 30 s [during reroutes](bug-foreign-entries.md), or with over 60,000 entries and meters in a domain.
 - Flows do not leave a [disconnected switch](bug-disconnected-switch-shows-ok.md) that has lost only some entries, or a cut link in an [unreachable destination](bug-unreachable-destination-shows-ok.md).
 - A [backlog](bug-backlog-taken-for-loss.md) of over 750 ms fails a new route's probe. One beyond its class's delay, or in a domain without controllers, shows as loss,

@@ -1,0 +1,14 @@
+# An unrelated repair before a planned cut gives capacity to lower priorities
+
+**Open.** **Found by** a model-made tester, on real processes. The [fix for outdated refusals](bug-outdated-planned-refusal.md) exposed it.
+
+**How it showed.** 800 flows of 8 priorities had room for 315 on three detours, and the plan correctly refused one more flow, of priority 7. A link that no flow can use was repaired 1 to 3 s before the cut.
+Priorities 7 to 5 were installed, and the last 15 slots went to priorities 1 and 0 instead of 4.
+
+**Cause.** Any change of the topology outdates every refusal, so the plan withholds the less urgent entries. They are then negotiated as without a plan, where
+[a second search loses to lower priorities](bug-contention-reverses-priority.md).
+
+**Attempt.** With that fix reverted, the test passes. But then the most urgent flow itself loses its capacity to the least urgent ones when its detour returns just before a cut.
+With the fix, the result is that of a cut without a plan. No other fix was tried: telling which refusals a change affects takes a path search for each.
+
+**Test.** `WithheldPlanOrderTest.repairOfAnUnusedLinkBeforeAPlannedCutKeepsTheOrderOfPriorities` is expected to fail.
