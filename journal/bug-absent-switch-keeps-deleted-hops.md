@@ -14,3 +14,4 @@ so the labels of lost routes are outside that range for its successors. A leader
 After three or more skips the counter can have wrapped, so that a lost label is in the range. These follow from the code, and were not run.
 
 **Test.** `UnverifiedLogTest.switchThatNeverConnectedKeepsNoHopOfADeletedFlow`.
+The tester's script passes on the fixed build (one run).

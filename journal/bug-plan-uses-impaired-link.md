@@ -14,4 +14,7 @@ negotiated if their risk fails before they are planned again, also those that ha
 
 **Not covered,** by reading: a cut before the review, which follows 0.5 s after the domain's last change, and an entry whose route real flows use at that time.
 
+**Still open.** A second tester found that an entry which took the impaired link as a last resort keeps it after a clean detour returns, since only a newly impaired link invalidates entries.
+Its flows move again after the cut. No fix was attempted. `planLeavesAnImpairedLinkOnceItsBypassReturns` is expected to fail.
+
 **Test.** `PlanImpairedLinkTest`, whose 8 cases fail without the fix.

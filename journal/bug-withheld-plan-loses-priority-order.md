@@ -9,6 +9,6 @@ Priorities 7 to 5 were installed, and the last 15 slots went to priorities 1 and
 [a second search loses to lower priorities](bug-contention-reverses-priority.md).
 
 **Attempt.** With that fix reverted, the test passes. But then the most urgent flow itself loses its capacity to the least urgent ones when its detour returns just before a cut.
-With the fix, the result is that of a cut without a plan. No other fix was tried: telling which refusals a change affects takes a path search for each.
+With the fix, the result is that of a cut without a plan: in the simulator, both install flows of priority 0. No other fix was tried: telling which refusals a change affects takes a path search for each.
 
 **Test.** `WithheldPlanOrderTest.repairOfAnUnusedLinkBeforeAPlannedCutKeepsTheOrderOfPriorities` is expected to fail.

@@ -41,6 +41,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A flow that moves counts twice on a port with [stale paths](bug-stale-path-closes-port.md).
 - A large plan [precedes an urgent flow](bug-plan-overtakes-urgent-flow.md) for which it has no path.
 - A plan of any size precedes an urgent flow [whose planned detour fails too](bug-plan-overtakes-flow-with-failed-detour.md).
+- A plan [keeps an impaired link](bug-plan-uses-impaired-link.md) that was its last resort, after a clean detour returns.
 - Beside flapping links, a plan trusts [a refusal that a repair has outdated](bug-outdated-planned-refusal.md).
 - The entries that a plan withholds for an outdated refusal [lose their order of priority](bug-withheld-plan-loses-priority-order.md).
 - A repair that searches again, or awaits a domain's failover, [loses capacity to lower priorities](bug-contention-reverses-priority.md).

@@ -18,8 +18,10 @@ import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shortest detour of a plan has a slow interior link, in the source domain or in a transit domain. */
 class PlanImpairedLinkTest {
@@ -30,6 +32,7 @@ class PlanImpairedLinkTest {
     private Simulation simulation;
     private String directLinkId;
     private String slowLinkId;
+    private String bypassLinkId;
     private String detourDomainId;
 
     @ParameterizedTest
@@ -50,6 +53,18 @@ class PlanImpairedLinkTest {
         assertThat(cutAndCountFlowsOnSlowLink()).isEqualTo(FLOW_COUNT - 10);
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void planLeavesAnImpairedLinkOnceItsBypassReturns() {
+        startSimulation(false, WIDE_KBPS);
+        simulation.fabric().setLinkCut(bypassLinkId, true, MILLISECOND_NS);
+        buildPlanAndImpairLink(false);
+        simulation.fabric().setLinkCut(bypassLinkId, false, MILLISECOND_NS);
+        scheduler.runFor(20 * SECOND_NS);
+
+        assertThat(cutAndCountFlowsOnSlowLink()).isZero();
+    }
+
     /** The switches 0 and 1 of the detour have the slow link, and a bypass through switch 2 with {@code bypassKbps}. */
     private void startSimulation(boolean isTransit, int bypassKbps) {
         NetworkBuilder builder = new NetworkBuilder();
@@ -62,7 +77,7 @@ class PlanImpairedLinkTest {
             builder.addLink(sources.get(0), detour.get(0), 100, WIDE_KBPS, List.of());
         }
         slowLinkId = builder.addLink(detour.get(0), detour.get(1), 100, WIDE_KBPS, List.of());
-        builder.addLink(detour.get(0), detour.get(2), 500, bypassKbps, List.of());
+        bypassLinkId = builder.addLink(detour.get(0), detour.get(2), 500, bypassKbps, List.of());
         builder.addLink(detour.get(2), detour.get(1), 500, WIDE_KBPS, List.of());
         builder.addLink(detour.get(1), destination, 100, WIDE_KBPS, List.of());
         scheduler.setConditions(Conditions.FAST);
