@@ -4,6 +4,8 @@ import io.bulkhead.deployment.inventory.InventoryNumbers;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.NetworkFile;
 import io.bulkhead.transport.Address;
 import io.bulkhead.transport.CertificateAuthority;
 import io.bulkhead.transport.Identity;
@@ -149,6 +151,11 @@ public record Deployment(Path root) {
     /** Returns the directory of the process that {@link ProcessNames} calls {@code name}. */
     public ProcessDirectory getProcess(String name) {
         return new ProcessDirectory(root.resolve(name));
+    }
+
+    /** Replaces the network file atomically, since it may be the operator's only copy. */
+    public void writeNetwork(Network network) throws IOException {
+        JsonFiles.write(getNetworkFile(), NetworkFile.formatNetwork(network));
     }
 
     public boolean hasGroup(String group) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.bulkhead.transport.Address;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +37,9 @@ public record ReplicaReplacement(Deployment deployment, String name) {
         certificates.rotate(name);
         List<String> processes = new ArrayList<>();
         for (String process : deployment.listProcessNames()) {
-            if (rewriteFile(deployment.getProcess(process).getConfigFile(), movedAddresses)) {
+            // An interrupted network apply leaves a new domain's administrator without a configuration.
+            Path configFile = deployment.getProcess(process).getConfigFile();
+            if (Files.exists(configFile) && rewriteFile(configFile, movedAddresses)) {
                 processes.add(process);
             }
         }

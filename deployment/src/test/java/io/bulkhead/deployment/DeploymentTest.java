@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.network.Contracts;
+import io.bulkhead.model.network.Domain;
 import io.bulkhead.model.network.Inventories;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.NetworkFile;
+import io.bulkhead.model.network.Switch;
 import io.bulkhead.transport.Address;
 import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Identity;
@@ -74,6 +78,38 @@ final class DeploymentTest {
                         .readConfig(GatewayConfig.class)
                         .domains())
                 .containsOnlyKeys("north", "carrier", "east");
+    }
+
+    @Test
+    void replacesAReplicaAfterAnInterruptedAdditionOfADomain() throws IOException {
+        Deployment deployment = createDeployment(HostList.createLoopback(17_000));
+        List<DomainInventory> added =
+                List.of(split.domains().get(0).toBuilder().setId("east").build());
+        Files.createFile(deployment.root().resolve("openflow-authorities/east"));
+        assertThatThrownBy(() -> deployment.addDomains(added, HostList.createLoopback(17_000)))
+                .isInstanceOf(IOException.class);
+
+        var changes = new ReplicaReplacement(deployment, "controller-north-2").replace("spare");
+
+        assertThat(changes.processes()).contains("admin-north", "controller-north-1", "gateway-1");
+    }
+
+    @Test
+    void replacesTheNetworkFileWithAPrivateOne() throws IOException {
+        Deployment deployment = createDeployment(HostList.createLoopback(17_000));
+        Path file = Files.writeString(deployment.getNetworkFile(), "{\"domains\": [{\"id\": \"north\"}]}");
+        Path previousFile = Files.createLink(root.resolve("previous.json"), file);
+        Network network = new Network(
+                List.of(new Domain("south", null, null)),
+                List.of(new Switch("s1", "south", 1, null)),
+                List.of(),
+                List.of());
+
+        deployment.writeNetwork(network);
+
+        assertThat(previousFile).content().contains("north");
+        assertThat(NetworkFile.read(file).switches()).isEqualTo(network.switches());
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
 
     @Test

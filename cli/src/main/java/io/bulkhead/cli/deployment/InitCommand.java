@@ -9,7 +9,6 @@ import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.Network;
-import io.bulkhead.model.network.NetworkFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -73,7 +72,7 @@ public final class InitCommand implements Callable<Integer> {
             DomainBoundary boundary = JsonFiles.read(boundaryFile, DomainBoundary.class);
             deployment = Deployment.createExternal(directory, boundary, split.domains(), hosts);
         }
-        NetworkFile.write(network, deployment.getNetworkFile());
+        deployment.writeNetwork(network);
 
         PrintWriter output = spec.commandLine().getOut();
         deployment

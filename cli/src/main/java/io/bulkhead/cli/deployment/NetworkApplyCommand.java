@@ -11,7 +11,6 @@ import io.bulkhead.deployment.administration.NetworkUpdate;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.Network;
-import io.bulkhead.model.network.NetworkFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -76,7 +75,7 @@ final class NetworkApplyCommand implements Callable<Integer> {
             update.check();
             if (isConfirmed) {
                 update.apply(hosts);
-                NetworkFile.write(network, deployment.getNetworkFile());
+                deployment.writeNetwork(network);
                 if (externalInventory != null) {
                     writeOwnContract(externalInventory, deployment, output);
                 }

@@ -49,6 +49,10 @@ public final class NetworkFile {
 
     /** Writes {@code network} with its assigned numbers, compressed if the name of {@code file} ends in .gz. */
     public static void write(Network network, Path file) throws IOException {
+        JsonFiles.writeObject(file, formatNetwork(network));
+    }
+
+    public static ObjectNode formatNetwork(Network network) {
         ObjectNode root = JsonNodeFactory.instance.objectNode();
         addAll(root.putArray("domains"), network.domains(), NetworkFile::formatDomain);
         addAll(root.putArray("switches"), network.switches(), NetworkFile::formatSwitch);
@@ -58,7 +62,7 @@ public final class NetworkFile {
             root.put("audit_log_mib", network.auditLogMib());
         }
         network.planBudget().ifPresent(budget -> root.put("plan_budget", budget));
-        JsonFiles.writeObject(file, root);
+        return root;
     }
 
     private static Network parseElements(JsonFields fields) {
