@@ -44,7 +44,7 @@ In 100 other random sets with three new flows, the runs that lost the flow went 
   Marking each region that loses state under a log that began empty should keep them, but it would also keep deleted flows' hops beside a switch that never connects. It was not tried.
 
 **Cost.** A power loss of all switches together with a new top leader also leaves the log unverified. Until a domain's last switch returns, its drain stays unconfirmed, each of its interior links keeps 1 kbit/s free,
-and its neighbours keep the excess hops that begin at it. It connects again after each read. A switch that then has a deleted flow's entry, which only tampering or its removal from the network can leave, makes its domain wait for a restore.
+and its neighbours keep the excess hops that begin at it. It connects again after each read. A switch that then has a deleted flow's entry, which tampering, its removal from the network or [a restore](bug-restore-then-power-loss.md) can leave, makes its domain wait for a restore.
 No message or format changed. The fix also [kept deleted flows' hops](bug-absent-switch-keeps-deleted-hops.md) beside a switch that had never connected.
 
 **Tests.** `UnverifiedLogTest`, in which `laterFlowOfARegionStaysAcrossFailovers` and `lostHopAtAPortOfANewFlowStaysAfterEmptyDisks` are expected to fail. `newFlowsDisplaceNoFlowOfLateSwitches` and `newFlowTakesNoLostLabelAfterEmptyDisks` cover the labels. In `UnconfirmedLogTest`: `linkBetweenUnreadSwitchesIsUnconfirmedWhenEveryGroupHasOldDisks` and `flowStaysWhenItsSwitchesReconnectToGroupsWithOldDisks`.

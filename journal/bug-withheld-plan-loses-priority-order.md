@@ -11,4 +11,7 @@ Priorities 7 to 5 were installed, and the last 15 slots went to priorities 1 and
 **Attempt.** With that fix reverted, the test passes. But then the most urgent flow itself loses its capacity to the least urgent ones when its detour returns just before a cut.
 With the fix, the result is that of a cut without a plan: in the simulator, both install flows of priority 0. No other fix was tried: telling which refusals a change affects takes a path search for each.
 
+**Without a plan,** the tester got `{7: 100, 6: 100, 5: 97, 1: 9, 0: 9}` for the same 800 flows, and the right order for 400. By reading, `Negotiator.runSearches` keeps 512 searches in flight,
+so a first search of a low priority is admitted before the next search of an urgent flow. No fix was attempted. `cutWithoutAPlanKeepsTheOrderOfPriorities` is expected to fail.
+
 **Test.** `WithheldPlanOrderTest.repairOfAnUnusedLinkBeforeAPlannedCutKeepsTheOrderOfPriorities` is expected to fail.

@@ -43,7 +43,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A plan of any size precedes an urgent flow [whose planned detour fails too](bug-plan-overtakes-flow-with-failed-detour.md).
 - A plan [keeps an impaired link](bug-plan-uses-impaired-link.md) that was its last resort, after a clean detour returns.
 - Beside flapping links, a plan trusts [a refusal that a repair has outdated](bug-outdated-planned-refusal.md).
-- The entries that a plan withholds for an outdated refusal [lose their order of priority](bug-withheld-plan-loses-priority-order.md).
+- The entries that a plan withholds for an outdated refusal [lose their order of priority](bug-withheld-plan-loses-priority-order.md), as do over 512 flows without a plan.
 - A repair that searches again, or awaits a domain's failover, [loses capacity to lower priorities](bug-contention-reverses-priority.md).
 - A region's repairs do not wait for [more urgent ones](bug-repair-order.md) of the top group on the links inside a domain.
 - A flow that joins a full plan [evicts no wider one](bug-repair-order.md) of its priority.
@@ -59,6 +59,8 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
   stayed for 30 s on a region's child with `session_flap`.
 - If every group returns with old disks while the later flows' [switches are disconnected](bug-old-disks-behind-disconnected-switches.md), a failover of the top group loses the flows of regions. With empty disks, so can a new flow at the same port.
 - A [copy that resumes with its ID alone](bug-resumed-copy-omits-flows.md) can miss flows after the parent returns with old disks.
+- A switch that is disconnected during a restore can have [its route failed](bug-restore-fails-route-of-late-switch.md) by a new flow, or [block its domain](bug-restore-then-power-loss.md) after a power loss.
+- A drain in an absent region [gets 429](bug-region-drain-gets-429.md).
 
 ## Lost packets
 

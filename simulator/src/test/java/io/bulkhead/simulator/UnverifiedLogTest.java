@@ -216,6 +216,50 @@ class UnverifiedLogTest {
         assertServing();
     }
 
+    /** The restore has discarded the flow, so its entry shows no further loss. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowThatARestoreDiscardedBlocksNoChildAfterAPowerLoss() {
+        chain.runForMs(5_000);
+        chain.cluster.getGroups().forEach(Group::saveBackup);
+        checkState(chain.isForwarding(chain.putFlow(chain.createFlow("a", "a"), 2_000)));
+        SwitchNode late = listSwitches("a0").get(0);
+        late.getHost().setIsolated(true);
+        chain.cluster.getGroups().forEach(group -> group.restoreBackup(SECOND_NS));
+        chain.runForMs(20_000);
+        List<SwitchNode> restarted = chain.fabric.getSwitches().stream()
+                .filter(node -> !node.equals(late))
+                .toList();
+
+        restarted.forEach(node -> chain.fabric.setSwitchDown(node, true, ChainFixture.MS));
+        chain.cluster.getGroups().forEach(group -> group.injectFault(Group.Fault.KILL, 2 * SECOND_NS, true));
+        chain.runForMs(1_000);
+        restarted.forEach(node -> chain.fabric.setSwitchDown(node, false, ChainFixture.MS));
+        chain.runForMs(15_000);
+        reconnectSwitches();
+
+        assertServing();
+    }
+
+    /** The new flow starts at a1, and would share the route of the flow from a0. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void newFlowAfterARestoreFailsNoRouteOfALateSwitch() {
+        String secondSource = NetworkBuilder.getEndpointId("a", 1);
+        FlowSpec kept = chain.putFlow(chain.createFlow("a", "b"), 5_000);
+        chain.cluster.getGroups().forEach(Group::saveBackup);
+        chain.putFlow(chain.createFlow("a", "b").setSource(secondSource), 2_000);
+        chain.startTraffic(kept);
+        listSwitches("a0").get(0).getHost().setIsolated(true);
+        chain.cluster.getGroups().forEach(group -> group.restoreBackup(SECOND_NS));
+        chain.runForMs(20_000);
+        checkState(chain.isForwarding(kept) && chain.getParentMetric("bulkhead_failed_routes_total") == 0);
+
+        chain.putFlow(chain.createFlow("a", "b").setSource(secondSource), 5_000);
+
+        assertThat(chain.getParentMetric("bulkhead_failed_routes_total")).isZero();
+    }
+
     /** The flow is a lie, or a switch's leftover. Either way an intact child outweighs it, also a late one. */
     @ParameterizedTest
     @CsvSource({"false, 1", "false, 20", "true, 1", "true, 20"})

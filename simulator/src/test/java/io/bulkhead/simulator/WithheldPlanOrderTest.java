@@ -27,12 +27,18 @@ class WithheldPlanOrderTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void repairOfAnUnusedLinkBeforeAPlannedCutKeepsTheOrderOfPriorities() {
-        checkState(findLowestInstalledPriority(false) == 4);
+        checkState(findLowestInstalledPriority(3, false) == 4);
 
-        assertThat(findLowestInstalledPriority(true)).isEqualTo(4);
+        assertThat(findLowestInstalledPriority(3, true)).isEqualTo(4);
     }
 
-    private static int findLowestInstalledPriority(boolean repairsUnusedLink) {
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void cutWithoutAPlanKeepsTheOrderOfPriorities() {
+        assertThat(findLowestInstalledPriority(0, false)).isEqualTo(4);
+    }
+
+    private static int findLowestInstalledPriority(int planBudget, boolean repairsUnusedLink) {
         NetworkBuilder builder = new NetworkBuilder();
         Switch source = builder.addDomain("a", 1).get(0);
         List<Switch> destinations = builder.addDomain("z", 4);
@@ -44,7 +50,8 @@ class WithheldPlanOrderTest {
         String unusedLinkId = builder.addLink(source, builder.addDomain("u", 1).get(0), 9_000, WIDE_KBPS, List.of());
         Scheduler scheduler = new Scheduler(1, null);
         scheduler.setConditions(Conditions.FAST);
-        Simulation simulation = Simulation.start(scheduler, builder.build().withPlanBudget(3), DomainWrapper.NONE);
+        Simulation simulation =
+                Simulation.start(scheduler, builder.build().withPlanBudget(planBudget), DomainWrapper.NONE);
         simulation.checker().setPacketInterval(10 * SECOND_NS);
         simulation.fabric().setLinkCut(unusedLinkId, true, MILLISECOND_NS);
 
