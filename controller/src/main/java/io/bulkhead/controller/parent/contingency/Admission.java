@@ -88,26 +88,18 @@ final class Admission {
                 admitEntry(slot);
             }
         }
-        withholdLessUrgentEntries(plan, unplannedFlows, parent.getSettings().maxWithheldEntryCount());
+        withholdLessUrgentEntries(
+                plan.overlay, unplannedFlows, parent.getSettings().maxWithheldEntryCount());
         activates = createActivates();
     }
 
     /** An activation precedes every negotiation, so it must not take capacity that a more urgent flow may need. */
-    private void withholdLessUrgentEntries(Plan plan, Stream<Flow> unplannedFlows, int maxCount) {
+    private void withholdLessUrgentEntries(Overlay overlay, Stream<Flow> unplannedFlows, int maxCount) {
         int rank = entries.findMinRank(findUncoveredSlots());
         if (entries.findSlotsAfterRank(admittedSlots, rank).cardinality() > maxCount) {
             return;
         }
-        rank = unplannedFlows.mapToInt(flow -> computeRank(plan.overlay, flow)).reduce(rank, Math::min);
-        BitSet outdatedSlots = plan.findOutdatedRefusals(triggeredSlots);
-        int outdatedRank = entries.findMinRank(outdatedSlots);
-        if (outdatedSlots.cardinality()
-                        + entries.findSlotsAfterRank(admittedSlots, outdatedRank)
-                                .cardinality()
-                <= maxCount) {
-            rank = Math.min(rank, outdatedRank);
-            refusedSlots.andNot(outdatedSlots);
-        }
+        rank = unplannedFlows.mapToInt(flow -> computeRank(overlay, flow)).reduce(rank, Math::min);
         BitSet withheldSlots = entries.findSlotsAfterRank(admittedSlots, rank);
         if (withheldSlots.isEmpty() || withheldSlots.cardinality() > maxCount) {
             return;

@@ -40,9 +40,6 @@ final class Plan {
     private int refusalCursor;
     private boolean isClosed;
 
-    /** A refusal that was planned earlier is outdated: the topology has changed since, and may have a path for its flow. */
-    long minRefusalPlannedNs = Long.MIN_VALUE;
-
     Plan(ParentContext parent, PlannedCommits commits, EntryIndex index, Risk risk, boolean isTrial) {
         this.parent = parent;
         this.commits = commits;
@@ -299,15 +296,6 @@ final class Plan {
             }
         }
         return routes;
-    }
-
-    /** Returns those of {@code slots} that have a refusal from before {@link #minRefusalPlannedNs}. */
-    BitSet findOutdatedRefusals(BitSet slots) {
-        BitSet outdatedSlots = new BitSet();
-        entries.refusedSlots.stream()
-                .filter(slot -> slots.get(slot) && entries.getEntry(slot).plannedNs < minRefusalPlannedNs)
-                .forEach(outdatedSlots::set);
-        return outdatedSlots;
     }
 
     /** Examines the next {@code count} refusals in turn, and invalidates those that were planned before {@code minPlannedNs}. */

@@ -2,11 +2,9 @@ package io.bulkhead.controller.parent.contingency;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
-import io.bulkhead.controller.parent.child.NetworkChanges;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Overcommitment;
-import io.bulkhead.replication.TokenBucket;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -20,18 +18,7 @@ final class PlanAuditor {
 
     private static final long MIN_REFUSAL_AGE_NS = 10_000 * Timing.MS;
 
-    /** Covers the time until the domains have reported a change of the topology in their overlays' costs. */
-    private static final long CHANGE_PROPAGATION_NS = 1_000 * Timing.MS;
-
-    /** An outdated refusal has entries withheld, and a domain can report changes at will. */
-    private static final int CHANGE_BURST_COUNT = 5;
-
-    private static final long CHANGE_INTERVAL_NS = 60_000 * Timing.MS;
-
     private final ParentContext parent;
-    private final TokenBucket changeLimit = new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS);
-    private long seenTopologyVersion;
-    private long changePropagatedNs = Long.MIN_VALUE;
     private int turn;
     private long refreshedNs;
 
@@ -44,29 +31,15 @@ final class PlanAuditor {
     void auditPlans(Collection<PlanBuilder> builders, long nowNs) {
         int refusalCount = (int) Math.min(4, (nowNs - refreshedNs) / REFUSAL_INTERVAL_NS);
         refreshedNs = nowNs;
-        markOutdatedRefusals(builders, nowNs);
         for (int index : builders.isEmpty() ? new int[0] : new int[] {0, turn++ % builders.size()}) {
             PlanBuilder builder = Objects.requireNonNull(Iterables.get(builders, index));
             if (builder.countUnstartedEntries() == 0 && !builder.plan.hasStaleEntries()) {
                 builder.plan.invalidateRouteIndexes(builder.plan.findAvoidedRoutes());
                 freeOvercommittedLinks(builder.plan);
-                long minPlannedNs = nowNs < changePropagatedNs ? Long.MIN_VALUE : builder.plan.minRefusalPlannedNs;
-                builder.plan.invalidateOldRefusals(refusalCount, Math.max(minPlannedNs, nowNs - MIN_REFUSAL_AGE_NS));
+                builder.plan.invalidateOldRefusals(refusalCount, nowNs - MIN_REFUSAL_AGE_NS);
             }
         }
         turn &= Integer.MAX_VALUE;
-    }
-
-    private void markOutdatedRefusals(Collection<PlanBuilder> builders, long nowNs) {
-        NetworkChanges changes = parent.changes();
-        if (changes.getTopologyVersion() > seenTopologyVersion
-                && !builders.isEmpty()
-                && (changes.getPolicyVersion() > seenTopologyVersion
-                        || (nowNs >= changePropagatedNs && changeLimit.tryAcquire(nowNs)))) {
-            changePropagatedNs = nowNs + CHANGE_PROPAGATION_NS;
-            builders.forEach(builder -> builder.plan.minRefusalPlannedNs = changePropagatedNs);
-        }
-        seenTopologyVersion = changes.getTopologyVersion();
     }
 
     private static void freeOvercommittedLinks(Plan plan) {
