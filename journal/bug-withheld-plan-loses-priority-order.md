@@ -1,6 +1,6 @@
 # An unrelated repair before a planned cut gives capacity to lower priorities
 
-**Open.** **Found by** a model-made tester, on real processes. The [fix for outdated refusals](bug-outdated-planned-refusal.md) exposed it.
+**Found by** a model-made tester, on real processes. The [fix for outdated refusals](bug-outdated-planned-refusal.md) caused it. The case without a plan is older, and open.
 
 **How it showed.** 800 flows of 8 priorities had room for 315 on three detours, and the plan correctly refused one more flow, of priority 7. A link that no flow can use was repaired 1 to 3 s before the cut.
 Priorities 7 to 5 were installed, and the last 15 slots went to priorities 1 and 0 instead of 4.
@@ -9,10 +9,9 @@ The failover of an unrelated domain has the same effect. With 91 flows and a sec
 **Cause.** Any change of the topology outdates every refusal, so the plan withholds the less urgent entries. They are then negotiated as without a plan, where
 [a second search loses to lower priorities](bug-contention-reverses-priority.md).
 
-**Attempt.** With that fix reverted, the test passes. But then the most urgent flow itself loses its capacity to the least urgent ones when its detour returns just before a cut.
-With the fix, the result is that of a cut without a plan: in the simulator, both install flows of priority 0. No other fix was tried. The tester suggests outdating only the refusals whose `RefusalProof` names the changed element.
+**Fix.** That fix is undone, so its bug is open again.
 
 **Without a plan,** the tester got `{7: 100, 6: 100, 5: 97, 1: 9, 0: 9}` for the same 800 flows, and the right order for 400. By reading, `Negotiator.runSearches` keeps 512 searches in flight,
 so a first search of a low priority is admitted before the next search of an urgent flow. No fix was attempted. `cutWithoutAPlanKeepsTheOrderOfPriorities` is expected to fail.
 
-**Test.** `WithheldPlanOrderTest.repairOfAnUnusedLinkBeforeAPlannedCutKeepsTheOrderOfPriorities` is expected to fail.
+**Test.** `WithheldPlanOrderTest.repairOfAnUnusedLinkBeforeAPlannedCutKeepsTheOrderOfPriorities`, which fails with that fix.

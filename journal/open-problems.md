@@ -42,8 +42,8 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A large plan [precedes an urgent flow](bug-plan-overtakes-urgent-flow.md) for which it has no path.
 - A plan of any size precedes an urgent flow [whose planned detour fails too](bug-plan-overtakes-flow-with-failed-detour.md).
 - A plan [keeps an impaired link](bug-plan-uses-impaired-link.md) that was its last resort, after a clean detour returns.
-- Beside flapping links, a plan trusts [a refusal that a repair has outdated](bug-outdated-planned-refusal.md).
-- The entries that a plan withholds for an outdated refusal [lose their order of priority](bug-withheld-plan-loses-priority-order.md), as do over 512 flows without a plan.
+- A plan trusts [a refusal that a repair has outdated](bug-outdated-planned-refusal.md).
+- Over 512 flows that are negotiated together [lose their order of priority](bug-withheld-plan-loses-priority-order.md).
 - A repair that searches again, or awaits a domain's failover, [loses capacity to lower priorities](bug-contention-reverses-priority.md).
 - A region's repairs do not wait for [more urgent ones](bug-repair-order.md) of the top group on the links inside a domain.
 - A flow that joins a full plan [evicts no wider one](bug-repair-order.md) of its priority.

@@ -1,6 +1,5 @@
 package io.bulkhead.simulator;
 
-import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
@@ -25,10 +24,8 @@ class WithheldPlanOrderTest {
     private static final int DETOUR_FLOW_COUNT = 105;
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void repairOfAnUnusedLinkBeforeAPlannedCutKeepsTheOrderOfPriorities() {
-        checkState(findLowestInstalledPriority(3, false) == 4);
-
+        assertThat(findLowestInstalledPriority(3, false)).isEqualTo(4);
         assertThat(findLowestInstalledPriority(3, true)).isEqualTo(4);
     }
 
