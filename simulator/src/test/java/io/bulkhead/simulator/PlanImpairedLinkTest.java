@@ -119,7 +119,7 @@ class PlanImpairedLinkTest {
     private long cutAndCountFlowsOnSlowLink() {
         simulation.fabric().setLinkCut(directLinkId, true, MILLISECOND_NS);
         scheduler.runFor(150 * MILLISECOND_NS);
-        assertThat(getCommitCount()).isEqualTo(FLOW_COUNT);
+        checkState(getCommitCount() == FLOW_COUNT);
         checkState(flows.stream()
                 .allMatch(flow -> simulation.getOperator().findState(flow.getId()) == FlowState.INSTALLED));
         return flows.stream()
