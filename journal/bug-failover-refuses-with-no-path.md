@@ -3,7 +3,7 @@
 **Found by** a model-made tester, on real processes, in 6 of 6 kills of a domain's leader.
 
 **Symptom.** A flow that is put during the election is `refused` as `no_path` for 0.2 to 0.5 s, and then installed. With two tiers it stays `pending`.
-The tester also saw it once for about 1 s after a region's handover.
+The tester also saw it once for about 1 s after a region's handover. Another saw it once for a forwarding flow, while its destination's region was paused, beside a cut and a forging parent replica. That is not traced.
 
 **Cause, by reading.** The new leader changes its ports' tokens before its Hello, so its links are unconfirmed. The region keeps the domain's costs for the election,
 but advertises its own without those links. The top group sees an available region with an unreachable endpoint.

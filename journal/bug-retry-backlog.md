@@ -68,6 +68,8 @@ So the lab's switches had probably fallen that far behind.
 
 Neither further change ended the proofs sooner. The lab's judge still counts 4,700 to 7,400 flows as falsely refused at some time.
 
+At e6d99ec1, `covert-blackhole` passed 3 of 3 runs, and `blackhole` [none of 3](full-size-scenarios.md).
+
 **Not tried.** Only the leader searches, as in 0.2.0, whose storm is half as long. One proof serves all flows behind the same cut. Successful trials that
 share a full link start their real attempts one at a time.
 

@@ -7,7 +7,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 - The fiber cut misses the 100 ms goal: see [The speed of an activation](activation-speed.md). One run at 26e96493 had an
   unexplained packet loss, which has not recurred.
-- In 0.4.0 the outage with a standby is [longer again](cost-of-bug-fixes.md): 280 ms at p99, against 221. See [its profile](bug-slow-large-reroutes.md).
+- In 0.4.0 the outage with a standby is [longer again](cost-of-bug-fixes.md): 294 ms at p99, against 262, and the slowest flow takes 16 s, against 3 to 14 s. See [its profile](bug-slow-large-reroutes.md).
 - A cut that comes with the crash of four leaders takes 4.4 s at p99, and one beside a churning domain 4.5 s.
 - Beside a paused domain a cut takes 5.6 s at p99 (4.6 s for 0.2.0), and the second of two cuts 6 s (2.3 s).
 - A cut while the parent is down takes 23 to 47 s at p99 (16 to 18 s for 0.2.0), and surviving standbys forward only after 2.4 s. See [its profile](bug-slow-large-reroutes.md).
@@ -64,6 +64,8 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 ## Lost packets
 
+- A [second return to the same old disks](bug-second-rollback-removes-later-hop.md) can cut a later flow. A deleted flow's hop [can stay](bug-absent-switch-keeps-deleted-hops.md) beside a switch that has never connected.
+- After an upgrade, Open vSwitch keeps its [small input buffers](bug-upgrade-steps-omit-interruptions.md) until it restarts.
 - A host gets 225/256 of `bandwidth_kbps`, and a flow that queues for longer than the delay of its class loses packets at a meter. See [why](bug-meter-limits.md).
 - [Fragmented datagrams](bug-fragments-lost-while-ok.md) are dropped, and [unpadded frames](bug-unpadded-frames.md) can overload a link.
 - Meters round up, and no ledger reserves the excess: 1 kbit/s for each flow, and 2 kbit/s for each route.
@@ -123,7 +125,8 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 ## Refusals and large blackholes
 
-- `wolders` `blackhole` and `covert-blackhole` fail the checks with 6 to 27 false refusals, and with 2 to 22 in 0.4.0. The cause is a [backlog of retries](bug-retry-backlog.md),
+- [Every scenario with 0.4.0](full-size-scenarios.md) has the latest runs, and their untraced failures.
+- `wolders` `blackhole` and `covert-blackhole` fail the checks with 6 to 27 false refusals, and with up to 62 in 0.4.0. The cause is a [backlog of retries](bug-retry-backlog.md),
   which no attempt has reliably shortened.
 - One of three runs of `wolders` `fiber-cut` on 0.4.0 had [one false refusal during the run](cost-of-bug-fixes.md). It is not traced.
 - On busy machines, single runs of `regions-large` ended with false refusals: 1,832 in `parent-down`, and 12 in `region-censor`. `cut-compromised` had 38 paths above their bound.

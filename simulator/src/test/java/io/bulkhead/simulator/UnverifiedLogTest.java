@@ -165,6 +165,36 @@ class UnverifiedLogTest {
         assertThat(isFlowForwardingAfterFailovers()).isTrue();
     }
 
+    /** Each return to the old disks skips a random number of labels, and about one in five ends just above the flow's. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void laterFlowStaysAcrossFailoversAfterRepeatedReturnsToOldDisks() {
+        chain.runForMs(5_000);
+        chain.cluster.getGroups().forEach(Group::saveBackup);
+        putAndDeleteFlow();
+        returnToOldDisks();
+        FlowSpec flow = chain.putFlow(chain.createFlow("a", "d"), 2_000);
+        listSwitches("a0").get(0).getHost().setIsolated(true);
+
+        for (int index = 0; index < 40; index++) {
+            returnToOldDisks();
+            putAndDeleteFlow();
+            checkState(chain.isForwarding(flow));
+            restartParent();
+
+            assertThat(chain.isForwarding(flow)).as("attempt " + index).isTrue();
+        }
+    }
+
+    private void putAndDeleteFlow() {
+        chain.deleteFlow(chain.putFlow(chain.createFlow("d", "c"), 2_000), 3_000);
+    }
+
+    private void returnToOldDisks() {
+        chain.cluster.getGroups().forEach(group -> group.loseDisks(true, SECOND_NS));
+        chain.runForMs(15_000);
+    }
+
     private boolean isFlowForwardingAfterFailovers() {
         FlowSpec flow = loseFlow(true, "d", "a0");
         restartParent();
