@@ -36,7 +36,7 @@ One run each, on builds from 70c3a093 to 0f274ed0, unless the row has several. T
 | `steady` | pass | | 0 | 81 |
 
 The times of the two blackholes end when a transit flow has moved or is refused. None of the failures is traced, apart from the [false refusals](bug-retry-backlog.md).
-The `blackhole` run without a result kept 25 cores busy until its timeout, and left no output.
+The `blackhole` run without a result kept 25 cores busy until its timeout, and left no output. A fourth run (wait 1) passed the checker.
 
 Three further runs were on busy hosts:
 
@@ -52,3 +52,15 @@ Three further runs were on busy hosts:
 | `traps` | 0f274ed0 | 5; 12 | On 5 it ended unsettled, with 167 false refusals and 146 missing paths. On 12 it passed. |
 | `regions` | e6d99ec1 | 11 | 8 of 8 pass |
 | `regions-large` | e6d99ec1 | 11 | `cut-compromised` and `parent-down` did not settle, and the second removed 12 healthy paths. The other two did not run. |
+
+## With regions, on 32 quiet vCPUs
+
+One run each, at e6d99ec1. The times include the flows with an endpoint in a liar.
+
+| Scenario | Checker | Reroute p99, s | Refused for 2 s although they fit |
+| --- | --- | ---: | ---: |
+| `regions-large` `cut-compromised` | **1,034 false refusals** | 21; 25 by the lab's judge | 2,631 |
+| `regions-large` `parent-down` | pass | 28 | 193 |
+| `regions-large` `region-censor` | pass | 17 | 6,334 |
+| `regions-large` `region-forge` | pass | 14 | 5,271 |
+| `traps` `kill-sub-c-all-old` | pass | 8.3 | 1 |
