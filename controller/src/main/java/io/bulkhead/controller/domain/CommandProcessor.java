@@ -1,5 +1,16 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.domain.allocation.LocalRouter;
+import io.bulkhead.controller.domain.ingress.IngressFlow;
+import io.bulkhead.controller.domain.ingress.IngressTable;
+import io.bulkhead.controller.domain.ingress.IngressUpdater;
+import io.bulkhead.controller.domain.plan.PlanTable;
+import io.bulkhead.controller.domain.recovery.UnreadSwitches;
+import io.bulkhead.controller.domain.state.DomainContext;
+import io.bulkhead.controller.domain.state.UpdatePipeline;
+import io.bulkhead.controller.domain.transit.HopTable;
+import io.bulkhead.controller.domain.verification.LegInspector;
+import io.bulkhead.controller.domain.verification.Measurements;
 import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.controller.uplink.ParentSession.PendingCommands;
 import io.bulkhead.openflow.DataPlane;

@@ -14,6 +14,7 @@ import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REQUESTS_VA
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_UNREAD_SWITCHES_VALUE;
 
 import io.bulkhead.controller.RecordCleaner;
+import io.bulkhead.controller.domain.state.StoreTables;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.protocol.Hop;

@@ -5,6 +5,7 @@ import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LEGS;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REQUESTS;
 
 import io.bulkhead.controller.InventoryUsage;
+import io.bulkhead.controller.domain.state.StoreTables;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;

@@ -2,6 +2,11 @@ package io.bulkhead.controller.domain;
 
 import com.google.common.collect.Maps;
 import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.controller.domain.plan.RiskCatalog;
+import io.bulkhead.controller.domain.state.DomainContext;
+import io.bulkhead.controller.domain.state.InteriorSelection;
+import io.bulkhead.controller.domain.state.NetworkState;
+import io.bulkhead.controller.domain.verification.DomainAlarms;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.Element;

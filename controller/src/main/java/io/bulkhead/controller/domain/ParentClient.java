@@ -2,6 +2,13 @@ package io.bulkhead.controller.domain;
 
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_SESSION;
 
+import io.bulkhead.controller.domain.ingress.IngressFlow;
+import io.bulkhead.controller.domain.ingress.IngressTable;
+import io.bulkhead.controller.domain.plan.PlanTable;
+import io.bulkhead.controller.domain.state.DomainContext;
+import io.bulkhead.controller.domain.state.StoreTables;
+import io.bulkhead.controller.domain.transit.HopTable;
+import io.bulkhead.controller.domain.verification.FindingReporter;
 import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.controller.uplink.Uplink;
 import io.bulkhead.protocol.Commands;

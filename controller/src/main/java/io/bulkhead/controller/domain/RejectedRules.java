@@ -1,5 +1,11 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.domain.ingress.FlowPath;
+import io.bulkhead.controller.domain.ingress.IngressFlow;
+import io.bulkhead.controller.domain.ingress.IngressTable;
+import io.bulkhead.controller.domain.ingress.PathFailures;
+import io.bulkhead.controller.domain.state.DomainContext;
+import io.bulkhead.controller.domain.transit.HopTable;
 import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.RuleId.IngressId;
 import io.bulkhead.openflow.RuleId.SegmentId;

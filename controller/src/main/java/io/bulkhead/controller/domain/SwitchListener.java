@@ -1,5 +1,11 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.domain.ingress.IngressFlow;
+import io.bulkhead.controller.domain.ingress.IngressTable;
+import io.bulkhead.controller.domain.ingress.PathFailures;
+import io.bulkhead.controller.domain.plan.PlanActivator;
+import io.bulkhead.controller.domain.recovery.RuleAdopter;
+import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.openflow.SwitchCapacity;

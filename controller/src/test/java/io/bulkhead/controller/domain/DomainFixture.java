@@ -43,14 +43,14 @@ import java.util.function.Function;
  * A domain controller between a scripted parent and a fake data plane. Switches 0 and 4 are joined by three branches
  * of increasing latency, through switches 1, 2 and 3. The port that leads to switch {@code n} is {@code n + 1}.
  */
-final class DomainFixture {
+public final class DomainFixture {
     static final int CAPACITY_KBPS = 1000;
     static final int LAST_SWITCH = 4;
 
     /** Boundary ports: one on switch 0 and two on switch 4. Each is also the number of its switch port. */
-    static final int WEST = 10;
+    public static final int WEST = 10;
 
-    static final int EAST = 11;
+    public static final int EAST = 11;
     static final int SOUTH = 12;
 
     /** Endpoints on switches 0 and 4. Each is also the number of its switch port and its IP address. */
@@ -87,7 +87,7 @@ final class DomainFixture {
     DomainController controller = createController();
     long sequence;
 
-    DomainFixture() {
+    public DomainFixture() {
         connectSwitches(0, 1, 2, 3, 4);
         welcome(1);
         settle();
@@ -148,7 +148,7 @@ final class DomainFixture {
     }
 
     /** Reports the link between switch 0 and {@code branch}, from switch 0 only. */
-    void setBranchUp(int branch, boolean isUp) {
+    public void setBranchUp(int branch, boolean isUp) {
         dataPlane.getListener().onPortStatus(0, branch + 1, isUp);
     }
 
@@ -176,7 +176,7 @@ final class DomainFixture {
         settle();
     }
 
-    void apply(Ingress.Builder ingress) {
+    public void apply(Ingress.Builder ingress) {
         apply(Commands.newBuilder().addIngresses(ingress));
     }
 
@@ -188,7 +188,7 @@ final class DomainFixture {
     }
 
     /** Steps, commits and confirms until nothing is in flight. Time passes only while a batch is being paced. */
-    void settle() {
+    public void settle() {
         runUntilIdle(true, true);
     }
 
@@ -221,7 +221,7 @@ final class DomainFixture {
     }
 
     /** Reserves one leg for each pair of terminals, as diverse sides, and returns the legs' IDs. */
-    List<Long> reserve(long flowKey, int bandwidthKbps, int... terminals) {
+    public List<Long> reserve(long flowKey, int bandwidthKbps, int... terminals) {
         LegRequest.Builder request = LegRequest.newBuilder().setBandwidthKbps(bandwidthKbps);
         for (int index = 0; index < terminals.length; index += 2) {
             request.addSides(SideRequest.newBuilder()
@@ -242,7 +242,7 @@ final class DomainFixture {
     }
 
     /** Installs a hop from the west port to the east port. */
-    Hop installTransitHop(int routeLabel, int rateKbps) {
+    public Hop installTransitHop(int routeLabel, int rateKbps) {
         long legId = reserve(routeLabel, rateKbps, WEST, EAST).get(0);
         Hop hop = createHop(routeLabel, legId, rateKbps);
         apply(Commands.newBuilder().addHops(hop).addReleasedHolds(routeLabel));
@@ -274,7 +274,8 @@ final class DomainFixture {
                         .setMaxLatencyUs(10_000));
     }
 
-    static Ingress.Builder createLocalIngress(long flowKey, long epoch, int bandwidthKbps, Diversity... diversity) {
+    public static Ingress.Builder createLocalIngress(
+            long flowKey, long epoch, int bandwidthKbps, Diversity... diversity) {
         Ingress.Builder ingress = createIngress(flowKey, epoch, bandwidthKbps).setDelegated(true);
         ingress.getSpecBuilder().setDestination("host-" + DESTINATION).addAllDiversity(List.of(diversity));
         return ingress;

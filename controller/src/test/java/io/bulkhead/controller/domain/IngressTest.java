@@ -10,6 +10,7 @@ import static io.bulkhead.controller.domain.DomainFixture.createPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.controller.DomainSettings;
+import io.bulkhead.controller.domain.state.RecentLabels;
 import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.Commands;

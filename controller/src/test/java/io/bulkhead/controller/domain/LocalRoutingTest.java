@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.domain.FakeDataPlane.IngressRule;
+import io.bulkhead.controller.domain.state.Damper;
+import io.bulkhead.controller.domain.state.SwitchResources;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.RefusalReason;

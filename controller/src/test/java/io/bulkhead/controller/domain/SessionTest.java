@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.domain.DomainFixture.ParentConnection;
 import io.bulkhead.controller.domain.FakeDataPlane.RouteKey;
+import io.bulkhead.controller.domain.state.Damper;
 import io.bulkhead.controller.uplink.Uplink;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.openflow.DataPlane;

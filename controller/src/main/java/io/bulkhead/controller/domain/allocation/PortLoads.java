@@ -1,0 +1,155 @@
+package io.bulkhead.controller.domain.allocation;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.bulkhead.controller.domain.state.NetworkState;
+import io.bulkhead.model.BoundaryPort;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.ChildBoundary;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.SideRequest;
+import io.bulkhead.routing.FullSwitches;
+import io.bulkhead.routing.InteriorGraph;
+import io.bulkhead.routing.Leg;
+import io.bulkhead.routing.LegOffer;
+import io.bulkhead.routing.Terminal;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reservations that leave by each boundary port. The parent may have freed a stale path's capacity, so this domain
+ * denies a hold that does not fit beside the stale paths, and closes a port while they overbook it.
+ */
+public final class PortLoads {
+    private static final class Load {
+        /** 0 until a Welcome has it. */
+        long capacityKbps;
+
+        long reservedKbps;
+        int stalePathCount;
+        boolean hasUnknownLabel;
+
+        /** The least bandwidth that has been denied since the last {@link #takeResolvedShortage}, or 0. */
+        long deniedKbps;
+
+        boolean canAdmit(long bandwidthKbps) {
+            return stalePathCount == 0 || reservedKbps + bandwidthKbps <= capacityKbps;
+        }
+    }
+
+    private final NetworkState network;
+    private final Multiset<Integer> staleLabels = HashMultiset.create();
+    private final Int2ObjectMap<Load> loads = new Int2ObjectOpenHashMap<>();
+
+    public PortLoads(DomainInventory inventory, NetworkState network) {
+        this.network = network;
+        for (BoundaryPort port : inventory.getPortsList()) {
+            loads.put(port.getNumber(), new Load());
+        }
+    }
+
+    public void setCapacities(ChildBoundary boundary) {
+        for (ChildBoundary.Port port : boundary.getPortsList()) {
+            Load load = loads.get(port.getNumber());
+            if (load != null) {
+                load.capacityKbps = port.getCapacityKbps();
+                reviewPort(port.getNumber(), load);
+            }
+        }
+    }
+
+    public void changeLoad(Leg leg, long changeKbps) {
+        if (leg.hasExitPort()) {
+            getLoad(leg.getExitPort()).reservedKbps += changeKbps;
+        }
+    }
+
+    /** Must follow a whole Commands, within which a flow counts with both its hold and its hop or path. */
+    public void reviewPorts() {
+        if (!staleLabels.isEmpty()) {
+            loads.forEach((port, load) -> reviewPort(port, load));
+        }
+    }
+
+    /** Returns the rejection of a request with a port that lacks its bandwidth beside the stale paths, or null. */
+    @Nullable
+    LegOffer checkRequest(InteriorGraph graph, LegRequest request) {
+        for (SideRequest side : staleLabels.isEmpty() ? List.<SideRequest>of() : request.getSidesList()) {
+            for (int index = 0; index < side.getTerminalsCount(); index++) {
+                int terminal = side.getTerminals(index);
+                boolean isExit = index % 2 == 1;
+                if (!Terminal.isEndpoint(terminal)
+                        && (isExit || request.getBidirectional())
+                        && !admitBandwidth(
+                                Terminal.getNumber(terminal), Integer.toUnsignedLong(request.getBandwidthKbps()))) {
+                    return FullSwitches.excludePort(graph, request, Terminal.getNumber(terminal), isExit);
+                }
+            }
+        }
+        return null;
+    }
+
+    private boolean admitBandwidth(int port, long bandwidthKbps) {
+        Load load = loads.get(port);
+        if (load == null || load.capacityKbps == 0 || load.canAdmit(bandwidthKbps)) {
+            return true;
+        }
+        load.deniedKbps = load.deniedKbps == 0 ? bandwidthKbps : Math.min(load.deniedKbps, bandwidthKbps);
+        return false;
+    }
+
+    /** Returns, once, whether a request that was denied may now be admitted. */
+    boolean takeResolvedShortage() {
+        boolean isResolved = false;
+        for (Load load : loads.values()) {
+            if (load.deniedKbps > 0 && load.canAdmit(load.deniedKbps)) {
+                load.deniedKbps = 0;
+                isResolved = true;
+            }
+        }
+        return isResolved;
+    }
+
+    /** Follows the path's {@link #changeLoad}. */
+    public void addStalePath(Leg leg, int routeLabel) {
+        if (leg.hasExitPort()) {
+            Load load = getLoad(leg.getExitPort());
+            load.stalePathCount++;
+            // An earlier release stored no label, so its reuse could not be noticed.
+            load.hasUnknownLabel |= routeLabel == DataPlane.NO_LABEL;
+            staleLabels.add(routeLabel);
+            reviewPort(leg.getExitPort(), load);
+        }
+    }
+
+    public void removeStalePath(Leg leg, int routeLabel) {
+        if (leg.hasExitPort()) {
+            Load load = getLoad(leg.getExitPort());
+            load.stalePathCount--;
+            staleLabels.remove(routeLabel);
+            reviewPort(leg.getExitPort(), load);
+        }
+    }
+
+    public boolean hasStalePaths(int port) {
+        return getLoad(port).stalePathCount > 0;
+    }
+
+    /** Returns whether a silent switch may still send packets with {@code routeLabel}. */
+    public boolean isStaleLabel(int routeLabel) {
+        return !staleLabels.isEmpty() && staleLabels.contains(routeLabel);
+    }
+
+    private Load getLoad(int port) {
+        return Objects.requireNonNull(loads.get(port));
+    }
+
+    private void reviewPort(int port, Load load) {
+        load.hasUnknownLabel &= load.stalePathCount > 0;
+        network.setPortClosed(port, load.hasUnknownLabel || !load.canAdmit(0));
+    }
+}

@@ -1,0 +1,2 @@
+/** The domain's part of contingency plans. */
+package io.bulkhead.controller.domain.plan;

@@ -1,0 +1,197 @@
+package io.bulkhead.controller.domain.state;
+
+import io.bulkhead.controller.CounterBuffer;
+import io.bulkhead.openflow.DataPlane.HopCounter;
+import io.bulkhead.protocol.BrokenPath;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.InspectionReply;
+import io.bulkhead.protocol.ProbeCommitment;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.ReserveReply;
+import io.bulkhead.protocol.RouteCounters;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Events for the next report. Repeats are merged, so that a parent that does not read cannot make it grow. */
+public final class ReportBuffer {
+    private static final int MAX_PROBE_COUNT = 1 << 16;
+
+    private final List<ReserveReply> replies = new ArrayList<>();
+    private final List<InspectionReply> inspectionReplies = new ArrayList<>();
+    private final List<BrokenPath> brokenPaths = new ArrayList<>();
+    private final IntArrayList unusableRoutes = new IntArrayList();
+    private final LongArrayList removedFlows = new LongArrayList();
+    private final LongArrayList fencedFlows = new LongArrayList();
+    private final LongArrayList probeNonces = new LongArrayList();
+    private final LongArrayList probeTimesNs = new LongArrayList();
+    private final List<ProbeCommitment> commitments = new ArrayList<>();
+    private final CounterBuffer counters = new CounterBuffer();
+    private long urgentRound;
+    private boolean hasUrgentCounters;
+    private IntSet failedRoutes = new IntLinkedOpenHashSet();
+    private IntSet unconfirmedRoutes = new IntLinkedOpenHashSet();
+    private Long2ObjectMap<IngressStatus> statuses = new Long2ObjectLinkedOpenHashMap<>();
+    private final Map<Long, Boolean> conditionStates = new TreeMap<>();
+    private int unblockedBandwidths;
+
+    public void addReply(ReserveReply reply) {
+        replies.add(reply);
+    }
+
+    public void addInspectionReply(InspectionReply reply) {
+        inspectionReplies.add(reply);
+    }
+
+    public void addProbe(long nonce, long nowNs) {
+        if (probeNonces.size() < MAX_PROBE_COUNT) {
+            probeNonces.add(nonce);
+            probeTimesNs.add(nowNs);
+        }
+    }
+
+    public void addCommitment(ProbeCommitment commitment) {
+        if (commitments.size() < MAX_PROBE_COUNT) {
+            commitments.add(commitment);
+        }
+    }
+
+    /** The parent waits for the counters of {@code round}. */
+    public void setUrgentRound(long round) {
+        urgentRound = round;
+    }
+
+    public void addCounters(long round, long asOfRound, List<HopCounter> switchCounters) {
+        RouteCounters.Builder builder = getOrAddCounters(round, asOfRound);
+        for (HopCounter counter : switchCounters) {
+            builder.addRouteLabels(counter.routeLabel())
+                    .addPorts(counter.boundaryPort())
+                    .addPacketCounts(counter.packetCount());
+        }
+    }
+
+    public void addPingReply(long round) {
+        getOrAddCounters(round, round).setAreSwitchesResponsive(true);
+    }
+
+    public void addSaturatedLink(long round) {
+        getOrAddCounters(round, round).setHasSaturatedLink(true);
+    }
+
+    private RouteCounters.Builder getOrAddCounters(long round, long asOfRound) {
+        hasUrgentCounters |= round == urgentRound;
+        return counters.getOrAddGroup(round, asOfRound);
+    }
+
+    public void addRemovedFlow(long flowKey) {
+        removedFlows.add(flowKey);
+    }
+
+    public void addFencedFlow(long flowKey) {
+        fencedFlows.add(flowKey);
+    }
+
+    public void addUnusableRoute(int routeLabel) {
+        unusableRoutes.add(routeLabel);
+    }
+
+    void addFailedRoute(int routeLabel) {
+        failedRoutes.add(routeLabel);
+    }
+
+    public void addBrokenPath(long flowKey, long version) {
+        brokenPaths.add(
+                BrokenPath.newBuilder().setFlowKey(flowKey).setVersion(version).build());
+    }
+
+    public void addUnconfirmedRoute(int routeLabel) {
+        unconfirmedRoutes.add(routeLabel);
+    }
+
+    public void addStatus(IngressStatus status) {
+        statuses.put(status.getFlowKey(), status);
+    }
+
+    void addConditionState(long id, boolean isTrue) {
+        conditionStates.put(id, isTrue);
+    }
+
+    public void addUnblockedBandwidths(int bandwidthClasses) {
+        unblockedBandwidths |= bandwidthClasses;
+    }
+
+    /** Returns whether an update at the parent waits for any of the events, apart from probes. */
+    public boolean hasAwaitedEvents() {
+        return !(replies.isEmpty()
+                && brokenPaths.isEmpty()
+                && removedFlows.isEmpty()
+                && fencedFlows.isEmpty()
+                && unusableRoutes.isEmpty()
+                && failedRoutes.isEmpty()
+                && unconfirmedRoutes.isEmpty()
+                && conditionStates.isEmpty()
+                && statuses.isEmpty());
+    }
+
+    /** Returns whether a check of a route waits for any of the probes or counters. */
+    public boolean hasProbes() {
+        return !probeNonces.isEmpty() || !commitments.isEmpty() || hasUrgentCounters;
+    }
+
+    public boolean isEmpty() {
+        return !hasAwaitedEvents()
+                && !hasProbes()
+                && counters.isEmpty()
+                && inspectionReplies.isEmpty()
+                && unblockedBandwidths == 0;
+    }
+
+    public void drainTo(Report.Builder report) {
+        report.addAllReplies(replies)
+                .addAllInspectionReplies(inspectionReplies)
+                .addAllBrokenPaths(brokenPaths)
+                .addAllProbeCommitments(commitments)
+                .addAllIngresses(statuses.values())
+                .putAllConditionStates(conditionStates)
+                .setUnblockedBandwidths(unblockedBandwidths);
+        counters.addTo(report);
+        unusableRoutes.forEach(report::addUnusableRoutes);
+        removedFlows.forEach(report::addRemovedFlows);
+        fencedFlows.forEach(report::addFencedFlows);
+        probeNonces.forEach(report::addReceivedProbes);
+        probeTimesNs.forEach(report::addProbeTimesNs);
+        failedRoutes.forEach(report::addFailedRoutes);
+        unconfirmedRoutes.forEach(report::addUnconfirmedRoutes);
+        clear();
+    }
+
+    public void clear() {
+        if (isEmpty()) {
+            return;
+        }
+        replies.clear();
+        brokenPaths.clear();
+        inspectionReplies.clear();
+        removedFlows.clear();
+        fencedFlows.clear();
+        unusableRoutes.clear();
+        probeNonces.clear();
+        commitments.clear();
+        probeTimesNs.clear();
+        counters.clear();
+        hasUrgentCounters = false;
+        // Clearing a hash table costs its peak size, which a storm would leave large.
+        failedRoutes = new IntLinkedOpenHashSet();
+        unconfirmedRoutes = new IntLinkedOpenHashSet();
+        statuses = new Long2ObjectLinkedOpenHashMap<>();
+        conditionStates.clear();
+        unblockedBandwidths = 0;
+    }
+}

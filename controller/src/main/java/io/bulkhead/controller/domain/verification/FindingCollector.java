@@ -1,0 +1,167 @@
+package io.bulkhead.controller.domain.verification;
+
+import io.bulkhead.controller.domain.ingress.IngressFlow;
+import io.bulkhead.controller.domain.ingress.IngressTable;
+import io.bulkhead.controller.domain.state.DomainContext;
+import io.bulkhead.controller.domain.state.NetworkState;
+import io.bulkhead.controller.domain.state.SharedSilenceDetector;
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.protocol.Findings;
+import io.bulkhead.protocol.FlowFinding;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.ImpairedLeg;
+import io.bulkhead.routing.Leg;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Translates what is wrong with switches, links and ports into the endpoints, legs and flows that the parent knows. */
+final class FindingCollector {
+    /** A reconnection must not rewrite the record of every flow through the switch. */
+    private static final long RECONNECT_GRACE_NS = 3_000_000_000L;
+
+    private final DomainContext context;
+    private final IngressTable flows;
+    private final SharedSilenceDetector silence;
+
+    /** By switch number, for those that were not ready in the latest collection. Null before the first. */
+    private @Nullable Map<Integer, Long> graceEndsNs;
+
+    FindingCollector(DomainContext context, IngressTable flows) {
+        this.context = context;
+        this.flows = flows;
+        silence = new SharedSilenceDetector(context);
+    }
+
+    /** Reads no leg or flow unless an element has a finding. */
+    Findings collectFindings() {
+        Findings.Builder findings = Findings.newBuilder();
+        NetworkState network = context.interior.network;
+        boolean areAllSilent = silence.detectSilence(context.environment.getTimeNs());
+        if (areAllSilent || !network.areAllSwitchesReady() || network.hasDownEndpoints()) {
+            for (AccessPort endpoint : context.interior.inventory.getEndpointsList()) {
+                if (network.isEndpointDown(endpoint.getNumber())) {
+                    findings.addDownEndpoints(endpoint.getNumber());
+                }
+                if (areAllSilent || !network.isSwitchReady(endpoint.getSwitchNumber())) {
+                    findings.addDisconnectedEndpoints(endpoint.getNumber());
+                }
+            }
+        }
+        // A later finding about the same flow replaces this one.
+        addIngressDrops(findings);
+        BitSet disconnectedSwitches =
+                detectDisconnectedSwitches(network, areAllSilent, context.environment.getTimeNs());
+        context.forwardingVerifier.checkSwitches(disconnectedSwitches, context.environment.getTimeNs());
+        if (context.interior.hasImpairedLinks()
+                || !disconnectedSwitches.isEmpty()
+                || !context.switchFindings.getFailedAudits().isEmpty()) {
+            context.legs
+                    .streamLegs()
+                    .map(leg -> findImpairment(leg, disconnectedSwitches))
+                    .filter(Objects::nonNull)
+                    .sorted(Comparator.comparingLong(ImpairedLeg::getLegId))
+                    .forEach(findings::addLegs);
+            addFlowsWithoutEntry(findings);
+        }
+        return findings.build();
+    }
+
+    /** A switch that has not connected to a new leader gets no grace period, since the previous leader may have reported it. */
+    private BitSet detectDisconnectedSwitches(NetworkState network, boolean areAllSilent, long nowNs) {
+        BitSet disconnectedSwitches = new BitSet();
+        Map<Integer, Long> newGraceEndsNs = new HashMap<>();
+        for (SwitchEntry entry : context.interior.inventory.getSwitchesList()) {
+            int number = entry.getNumber();
+            if (areAllSilent || !network.isSwitchReady(number)) {
+                long graceEndNs =
+                        graceEndsNs == null ? nowNs : graceEndsNs.getOrDefault(number, nowNs + RECONNECT_GRACE_NS);
+                newGraceEndsNs.put(number, graceEndNs);
+                disconnectedSwitches.set(number, nowNs - graceEndNs >= 0);
+            }
+        }
+        graceEndsNs = newGraceEndsNs;
+        return disconnectedSwitches;
+    }
+
+    private @Nullable ImpairedLeg findImpairment(Leg leg, BitSet disconnectedSwitches) {
+        boolean crossesDisconnectedSwitch = disconnectedSwitches.get(leg.getStartSwitch());
+        boolean lacksRules = context.switchFindings.isLosingRules(leg.getStartSwitch());
+        boolean deliversNothing = false;
+        boolean isLossy = context.forwardingVerifier.forwardsNothing(leg.getStartSwitch());
+        int excessUs = 0;
+        for (int index = 0; index < leg.getLinkCount(); index++) {
+            LinkDirection direction = context.linkVerifier.getDirection(leg.getLink(index));
+            lacksRules |= context.switchFindings.isLosingRules(direction.toSwitch);
+            crossesDisconnectedSwitch |= disconnectedSwitches.get(direction.toSwitch);
+            deliversNothing |= direction.deliversNothing();
+            isLossy |= direction.loss.isLossy() || context.forwardingVerifier.forwardsNothing(direction.toSwitch);
+            excessUs += direction.delay.getExcessUs();
+        }
+        FlowHealth.Cause cause;
+        if (isLossy || deliversNothing) {
+            cause = FlowHealth.Cause.PACKET_LOSS;
+        } else if (lacksRules) {
+            cause = FlowHealth.Cause.RULE_MISSING;
+        } else if (excessUs > 0) {
+            cause = FlowHealth.Cause.LATENCY_EXCEEDED;
+        } else if (crossesDisconnectedSwitch) {
+            cause = FlowHealth.Cause.NONE;
+        } else {
+            return null;
+        }
+        return ImpairedLeg.newBuilder()
+                .setLegId(leg.getId())
+                .setCause(cause)
+                .setExcessLatencyUs(excessUs)
+                .setDeliversNothing(deliversNothing)
+                .setIsUnverified(crossesDisconnectedSwitch)
+                .build();
+    }
+
+    private void addIngressDrops(Findings.Builder findings) {
+        flows.drops.writeChanges();
+        addDegradedFlows(findings, FlowHealth.Cause.METER_EXCEEDED, flows.drops.listMeterDrops());
+        addDegradedFlows(findings, FlowHealth.Cause.FRAGMENTS_DROPPED, flows.drops.listFragmentDrops());
+    }
+
+    private void addDegradedFlows(
+            Findings.Builder findings, FlowHealth.Cause cause, Collection<IngressFlow> degradedFlows) {
+        List<Long> flowKeys = degradedFlows.stream()
+                .filter(flow -> flow.equals(flows.findFlow(flow.key)))
+                .map(flow -> flow.key)
+                .sorted()
+                .toList();
+        if (!flowKeys.isEmpty()) {
+            findings.addFlowsBuilder()
+                    .addAllFlowKeys(flowKeys)
+                    .setHealth(FlowHealth.newBuilder()
+                            .setLevel(FlowHealth.Level.DEGRADED)
+                            .setCause(cause));
+        }
+    }
+
+    private void addFlowsWithoutEntry(Findings.Builder findings) {
+        FlowFinding.Builder finding = FlowFinding.newBuilder();
+        context.switchFindings.getFailedAudits().forEach((switchNumber, audit) -> {
+            if (audit.consecutiveCount() > 0) {
+                for (IngressFlow flow : flows.getFlowsAt(switchNumber)) {
+                    if (!flow.paths.isEmpty()
+                            && audit.result().missingVersions().contains(flow.paths.get(0).version)) {
+                        finding.addFlowKeys(flow.key);
+                    }
+                }
+            }
+        });
+        if (finding.getFlowKeysCount() > 0) {
+            findings.addFlows(finding.setHealth(
+                    FlowHealth.newBuilder().setLevel(FlowHealth.Level.DOWN).setCause(FlowHealth.Cause.RULE_MISSING)));
+        }
+    }
+}

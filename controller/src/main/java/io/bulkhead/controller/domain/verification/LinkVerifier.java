@@ -1,0 +1,257 @@
+package io.bulkhead.controller.domain.verification;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.domain.state.Interior;
+import io.bulkhead.controller.domain.state.NetworkState;
+import io.bulkhead.model.InteriorLink;
+import io.bulkhead.openflow.DataPlane;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that each interior link joins the ports that the inventory names, when it comes up and periodically, and
+ * schedules the {@link LinkRound}s that measure its loss and latency.
+ */
+public final class LinkVerifier {
+    private static final long ROUND_INTERVAL_NS = 2_500_000_000L;
+
+    /** The other rounds cover only the switches of suspect links. */
+    private static final int ROUNDS_PER_COMPLETE_ROUND = 4;
+
+    /** Longer than a reroute. */
+    private static final long MAX_POSTPONEMENT_NS = 10_000_000_000L;
+
+    /** Each round adds this to the allowed postponement, so that a flapping link or continuous updates slow the rounds by a tenth. */
+    private static final long POSTPONEMENT_PER_ROUND_NS = ROUND_INTERVAL_NS / 10;
+
+    private static final long HANDSHAKE_RETRY_INTERVAL_NS = 100_000_000;
+    private static final int HANDSHAKE_ATTEMPT_COUNT = 20;
+
+    private static final class Link {
+        final int number;
+        final List<LinkDirection> directions;
+        boolean isMeasurable;
+        int outageCount;
+
+        /** The direction's index is added to it. */
+        long handshakeNonce;
+
+        int remainingAttemptCount;
+
+        /** It has been down, and no token has crossed it both ways since. */
+        boolean isUnverified;
+
+        Link(int number, List<LinkDirection> directions) {
+            this.number = number;
+            this.directions = directions;
+        }
+    }
+
+    public final LinkFindingLog findingLog;
+    private final Interior interior;
+    private final NetworkState network;
+    private final DataPlane dataPlane;
+    private final Environment environment;
+    private final ForwardingVerifier forwardingVerifier;
+    private final List<Link> links = new ArrayList<>();
+    private final Link[] linksByNumber;
+    private final List<LinkDirection> directions = new ArrayList<>();
+    private final Long2ObjectMap<LinkDirection> handshakesByNonce = new Long2ObjectOpenHashMap<>();
+    private @Nullable LinkRound round;
+    private long roundCount;
+    private long nextRoundNs;
+    private long nextRetryNs;
+    private long allowedPostponementNs = MAX_POSTPONEMENT_NS;
+
+    public LinkVerifier(
+            Interior interior, DataPlane dataPlane, Environment environment, ForwardingVerifier forwardingVerifier) {
+        this.interior = interior;
+        this.dataPlane = dataPlane;
+        this.environment = environment;
+        this.forwardingVerifier = forwardingVerifier;
+        network = interior.network;
+        linksByNumber = new Link[interior.graph.getLinkCount()];
+        LinkDelayDetector.NoiseFloor noiseFloor = new LinkDelayDetector.NoiseFloor();
+        for (InteriorLink entry : interior.inventory.getLinksList()) {
+            Link link = new Link(
+                    entry.getNumber(),
+                    List.of(new LinkDirection(entry, false, noiseFloor), new LinkDirection(entry, true, noiseFloor)));
+            links.add(link);
+            linksByNumber[link.number] = link;
+            directions.addAll(link.directions);
+        }
+        findingLog = new LinkFindingLog(directions, environment);
+        nextRoundNs = environment.getTimeNs() + ROUND_INTERVAL_NS;
+    }
+
+    List<LinkDirection> getDirections() {
+        return directions;
+    }
+
+    LinkDirection getDirection(int directedLink) {
+        return linksByNumber[directedLink >> 1].directions.get(directedLink & 1);
+    }
+
+    /** Starts a handshake on each link that has come up, or whose switch has returned. */
+    public void updateLinkStates(long nowNs) {
+        for (Link link : links) {
+            boolean isMeasurable = network.isLinkReportedUp(link.number);
+            int outageCount = network.getOutageCount(link.number);
+            if (isMeasurable == link.isMeasurable && outageCount == link.outageCount) {
+                continue;
+            }
+            link.isUnverified |= outageCount != link.outageCount;
+            link.isMeasurable = isMeasurable;
+            link.outageCount = outageCount;
+            if (round != null) {
+                round.discardLink(link.number);
+            }
+            for (LinkDirection direction : link.directions) {
+                direction.isVerified = false;
+                direction.loss.discardSamples();
+                direction.missingTokenCount = 0;
+            }
+            endHandshake(link);
+            if (isMeasurable) {
+                startHandshake(link, nowNs);
+            }
+            updateImpairment(link);
+        }
+    }
+
+    private void startHandshake(Link link, long nowNs) {
+        if (handshakesByNonce.isEmpty()) {
+            nextRetryNs = nowNs + HANDSHAKE_RETRY_INTERVAL_NS;
+        }
+        link.handshakeNonce = environment.getRandom().nextLong();
+        link.remainingAttemptCount = HANDSHAKE_ATTEMPT_COUNT;
+        link.isUnverified &= sendHandshakeTokens(link);
+        network.setLinkAwaitingToken(link.number, link.isUnverified);
+    }
+
+    /** Returns whether any token was sent. */
+    private boolean sendHandshakeTokens(Link link) {
+        boolean isSent = false;
+        for (int index = 0; index < link.directions.size(); index++) {
+            LinkDirection direction = link.directions.get(index);
+            long nonce = link.handshakeNonce + index;
+            if (!direction.isVerified && dataPlane.sendLinkToken(direction.fromSwitch, direction.fromPort, nonce)) {
+                handshakesByNonce.put(nonce, direction);
+                isSent = true;
+            }
+        }
+        return isSent;
+    }
+
+    private void endHandshake(Link link) {
+        link.remainingAttemptCount = 0;
+        handshakesByNonce.remove(link.handshakeNonce);
+        handshakesByNonce.remove(link.handshakeNonce + 1);
+        network.setLinkAwaitingToken(link.number, false);
+    }
+
+    public void receiveToken(int switchNumber, int switchPort, long nonce) {
+        LinkDirection sent = handshakesByNonce.get(nonce);
+        if (sent == null && round != null) {
+            sent = round.recordArrival(nonce);
+        }
+        if (sent == null) {
+            forwardingVerifier.receiveToken(nonce);
+            return;
+        }
+        boolean isMiscabled = sent.toSwitch != switchNumber || sent.toPort != switchPort;
+        setCabling(sent, isMiscabled);
+        if (isMiscabled) {
+            directions.stream()
+                    .filter(expected -> expected.toSwitch == switchNumber && expected.toPort == switchPort)
+                    .forEach(expected -> setCabling(expected, true));
+        }
+    }
+
+    private void setCabling(LinkDirection direction, boolean isMiscabled) {
+        direction.isMiscabled = isMiscabled;
+        direction.isVerified = !isMiscabled;
+        direction.lostTokenCount = 0;
+        direction.missingTokenCount = 0;
+        Link link = linksByNumber[direction.linkNumber];
+        LinkDirection forward = link.directions.get(0);
+        LinkDirection reverse = link.directions.get(1);
+        network.setLinkMiscabled(link.number, forward.isMiscabled || reverse.isMiscabled, environment.getTimeNs());
+        if (forward.isVerified && reverse.isVerified) {
+            link.isUnverified = false;
+            endHandshake(link);
+            updateImpairment(link);
+        }
+    }
+
+    /** {@code isBusy} postpones the next round. */
+    public void advanceRounds(long nowNs, boolean isBusy) {
+        if (!handshakesByNonce.isEmpty() && nowNs - nextRetryNs >= 0) {
+            nextRetryNs = nowNs + HANDSHAKE_RETRY_INTERVAL_NS;
+            links.forEach(this::retryHandshake);
+        }
+        if (round != null) {
+            round.pingReceivers(nowNs);
+        }
+        if (nowNs - nextRoundNs < (isBusy ? allowedPostponementNs : 0)) {
+            return;
+        }
+        if (round != null) {
+            round.applyResults(nowNs);
+            directions.forEach(direction -> direction.loss.expireHoldDown(nowNs));
+            links.forEach(this::updateImpairment);
+            findingLog.writeChanges();
+        }
+        boolean isOverdue = nowNs - nextRoundNs >= MAX_POSTPONEMENT_NS;
+        boolean coversAllLinks = roundCount++ % ROUNDS_PER_COMPLETE_ROUND == 0 || isOverdue;
+        allowedPostponementNs = Math.min(
+                MAX_POSTPONEMENT_NS,
+                Math.max(0, allowedPostponementNs - (nowNs - nextRoundNs)) + POSTPONEMENT_PER_ROUND_NS);
+        nextRoundNs = nowNs + ROUND_INTERVAL_NS;
+        List<LinkDirection> selected = selectDirections(coversAllLinks);
+        round = selected.isEmpty() ? null : new LinkRound(selected, coversAllLinks, dataPlane, environment);
+    }
+
+    /** Missing tokens prove nothing, so after the last attempt the link is usable as a last resort. */
+    private void retryHandshake(Link link) {
+        if (link.remainingAttemptCount > 1) {
+            link.remainingAttemptCount--;
+            sendHandshakeTokens(link);
+        } else if (link.remainingAttemptCount == 1) {
+            endHandshake(link);
+            updateImpairment(link);
+        }
+    }
+
+    private void updateImpairment(Link link) {
+        boolean hasFailedHandshake = link.isMeasurable && link.isUnverified && link.remainingAttemptCount == 0;
+        boolean isImpaired = hasFailedHandshake
+                || link.directions.get(0).isImpaired()
+                || link.directions.get(1).isImpaired();
+        interior.setLinkImpaired(link.number, isImpaired);
+    }
+
+    /** A suspect direction is compared with the others from its sender and to its receiver. Loopback tokens need its reverse too. */
+    private List<LinkDirection> selectDirections(boolean coversAllLinks) {
+        BitSet senders = new BitSet();
+        BitSet receivers = new BitSet();
+        for (LinkDirection direction : directions) {
+            if (linksByNumber[direction.linkNumber].isMeasurable && (coversAllLinks || direction.isSuspect())) {
+                senders.set(direction.fromSwitch);
+                receivers.set(direction.toSwitch);
+                if (direction.hasSharedDelay) {
+                    senders.set(direction.toSwitch);
+                    receivers.set(direction.fromSwitch);
+                }
+            }
+        }
+        return directions.stream()
+                .filter(direction -> linksByNumber[direction.linkNumber].isMeasurable
+                        && (senders.get(direction.fromSwitch) || receivers.get(direction.toSwitch)))
+                .toList();
+    }
+}
