@@ -136,7 +136,12 @@ class ArchitectureTest {
     @Test
     void parentPackagesUseOnlyThoseBelowThem() {
         List<String> layers = List.of(
-                "..parent.state", "..parent.child", "..parent.update", "..parent.detection", "..controller.region");
+                "..parent.state",
+                "..parent.child",
+                "..parent.recovery",
+                "..parent.update",
+                "..parent.detection",
+                "..controller.region");
         for (int index = 0; index < layers.size() - 1; index++) {
             noClasses()
                     .that()

@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.recovery.RetainedHops;
 import io.bulkhead.controller.parent.state.FlowLog;
 import io.bulkhead.controller.parent.state.PathEditor;
 import io.bulkhead.controller.parent.state.RequestEditor;

@@ -4,6 +4,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.recovery.RetainedHops;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;

@@ -3,6 +3,8 @@ package io.bulkhead.controller.parent.update;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.recovery.ChildSurveys;
+import io.bulkhead.controller.parent.recovery.EntryMatch;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.InheritedFlow;
 import io.bulkhead.controller.parent.state.Path;

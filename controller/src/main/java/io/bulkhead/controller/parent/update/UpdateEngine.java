@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.recovery.UnconfirmedLog;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
@@ -64,7 +65,7 @@ public final class UpdateEngine {
         health = new HealthTracker(context);
         reconciler = new Reconciler(context, updates, committer, retirer, refusals, health);
         synchronizer = new Synchronizer(context, retirer, failures, validator);
-        recovery = new StateRecovery(context, new UnconfirmedLog(context.parent, synchronizer));
+        recovery = new StateRecovery(context, new UnconfirmedLog(context.parent, synchronizer::listExcessHops));
         damper = new FlowDamper(retirer, failures);
 
         mover = new Mover(context, updates, committer);

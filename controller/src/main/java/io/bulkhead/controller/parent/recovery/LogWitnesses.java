@@ -1,4 +1,4 @@
-package io.bulkhead.controller.parent;
+package io.bulkhead.controller.parent.recovery;
 
 import io.bulkhead.controller.parent.child.Child;
 import java.util.BitSet;
@@ -7,7 +7,7 @@ import java.util.BitSet;
  * What the children say about the top group's log. One that has lost state itself cannot tell, and would obey an old log, so it
  * gets a session only if the others accept that log. They count by majority, so that one liar blocks no child.
  */
-final class LogWitnesses {
+public final class LogWitnesses {
     private final int childCount;
     private final BitSet acceptingChildren = new BitSet();
     private final BitSet rejectingChildren = new BitSet();
@@ -16,17 +16,17 @@ final class LogWitnesses {
     /** They have lost state, so a later Hello may only repeat the position that this leader gave them. */
     private final BitSet staleChildren = new BitSet();
 
-    LogWitnesses(int childCount) {
+    public LogWitnesses(int childCount) {
         this.childCount = childCount;
     }
 
-    void recordRejection(Child child) {
+    public void recordRejection(Child child) {
         answeredChildren.set(child.number);
         rejectingChildren.set(child.number);
         acceptingChildren.clear(child.number);
     }
 
-    void recordHello(Child child, boolean hasLostState, boolean hasReadNoDomain) {
+    public void recordHello(Child child, boolean hasLostState, boolean hasReadNoDomain) {
         answeredChildren.set(child.number);
         rejectingChildren.clear(child.number);
         if (hasLostState) {
@@ -36,12 +36,12 @@ final class LogWitnesses {
         }
     }
 
-    boolean hasAcceptingChild() {
+    public boolean hasAcceptingChild() {
         return !acceptingChildren.isEmpty();
     }
 
     /** With no witness after the warm-up, the network is either new or has lost all state, which look alike. */
-    boolean isLogAccepted(boolean isWarmingUp) {
+    public boolean isLogAccepted(boolean isWarmingUp) {
         return acceptingChildren.cardinality() >= rejectingChildren.cardinality()
                 && (hasAcceptingChild() || !isWarmingUp || answeredChildren.cardinality() == childCount);
     }

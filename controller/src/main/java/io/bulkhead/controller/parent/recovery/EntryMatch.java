@@ -1,4 +1,4 @@
-package io.bulkhead.controller.parent.update;
+package io.bulkhead.controller.parent.recovery;
 
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
@@ -18,11 +18,16 @@ public record EntryMatch(String source, int destinationIp, int protocol, int por
     }
 
     public EntryMatch(Flow direction) {
-        this(Committer.createRequest(direction, direction.getSpec(), direction.getRevision()));
+        this(
+                direction.getSpec().getSource(),
+                direction.destination.getIp(),
+                direction.getSpec().getProtocolValue(),
+                direction.getSpec().getPort(),
+                direction.isReverse());
     }
 
     /** Returns the direction that has both the key and the match of {@code request}. */
-    static @Nullable Flow findFlow(FlowTable flows, Ingress request) {
+    public static @Nullable Flow findFlow(FlowTable flows, Ingress request) {
         Flow direction = flows.findByKey(request.getFlowKey());
         return direction != null && new EntryMatch(direction).equals(new EntryMatch(request)) ? direction : null;
     }

@@ -1,4 +1,4 @@
-package io.bulkhead.controller.parent.update;
+package io.bulkhead.controller.parent.recovery;
 
 import com.google.common.math.LongMath;
 import io.bulkhead.controller.parent.child.ParentContext;
@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * The part of each hop's rate that may belong to paths which a group has lost and cannot trace yet. It stays in the hop's
  * meter and in the ledger, and the hop's label is not issued.
  */
-final class RetainedHops {
-    record Key(int domain, int routeLabel, int entryPort) {
-        Key(int domain, Hop hop) {
+public final class RetainedHops {
+    public record Key(int domain, int routeLabel, int entryPort) {
+        public Key(int domain, Hop hop) {
             this(domain, hop.getRouteLabel(), hop.getEntryPort());
         }
     }
@@ -25,26 +25,26 @@ final class RetainedHops {
     /** The rate of each is the excess over its known route's. */
     private final Map<Key, Hop> excessHops = new LinkedHashMap<>();
 
-    RetainedHops(ParentContext context) {
+    public RetainedHops(ParentContext context) {
         this.context = context;
     }
 
-    Set<Key> getKeys() {
+    public Set<Key> getKeys() {
         return excessHops.keySet();
     }
 
-    boolean isRetained(int domain, Hop hop) {
+    public boolean isRetained(int domain, Hop hop) {
         return !excessHops.isEmpty() && excessHops.containsKey(new Key(domain, hop));
     }
 
     /** Returns the hop to send for the known paths of {@code hop}. */
-    Hop addExcess(int domain, Hop hop) {
+    public Hop addExcess(int domain, Hop hop) {
         Hop excess = excessHops.isEmpty() ? null : excessHops.get(new Key(domain, hop));
         return excess == null ? hop : addRate(excess, hop.getRateKbps());
     }
 
     /** Returns whether {@code actual} exceeds its known route. A region's parent knows the rate of an inherited one. */
-    boolean retainHop(Key key, Hop actual) {
+    public boolean retainHop(Key key, Hop actual) {
         Route route = findRoute(key);
         if (route != null && route.isInherited) {
             return false;
@@ -59,7 +59,7 @@ final class RetainedHops {
     }
 
     /** Returns the hops that were retained, with their whole rates. */
-    Map<Key, Hop> releaseHops() {
+    public Map<Key, Hop> releaseHops() {
         Map<Key, Hop> released = new LinkedHashMap<>();
         excessHops.forEach((key, excess) -> {
             released.put(key, addRate(excess, getKnownKbps(key)));
@@ -71,8 +71,7 @@ final class RetainedHops {
     }
 
     /** Returns the known route that has this hop. */
-    @Nullable
-    Route findRoute(Key key) {
+    public @Nullable Route findRoute(Key key) {
         Route route = context.routes().findRoute(key.routeLabel());
         int exit = context.topology().findExit(key.domain(), key.entryPort());
         return route != null && (exit < 0 ? route.getSourceDomain() == key.domain() : route.usesLink(exit ^ 1))

@@ -1,4 +1,4 @@
-package io.bulkhead.controller.parent.update;
+package io.bulkhead.controller.parent.recovery;
 
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
@@ -8,6 +8,7 @@ import io.bulkhead.routing.BoundaryTopology;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /**
  * Finds where the log may lack paths while no recovery is active. A leader cannot tell old or empty disks from intact ones until
@@ -16,25 +17,25 @@ import java.util.function.IntPredicate;
  * <p>A path on a link has a rule at both ends, so one end can confirm the link. A child that is only absent therefore blocks no
  * link to a child that has confirmed the log.
  */
-final class UnconfirmedLog {
+public final class UnconfirmedLog {
     private final BoundaryTopology topology;
     private final Children children;
-    private final Synchronizer synchronizer;
+    private final Supplier<List<RetainedHops.Key>> excessHops;
 
-    UnconfirmedLog(ParentContext context, Synchronizer synchronizer) {
+    public UnconfirmedLog(ParentContext context, Supplier<List<RetainedHops.Key>> excessHops) {
         topology = context.topology();
         children = context.children();
-        this.synchronizer = synchronizer;
+        this.excessHops = excessHops;
     }
 
-    /** See {@link StateRecovery#listUntracedChildren}. */
-    List<String> listUntracedChildren(BitSet links, IntPredicate isSelected) {
+    /** See {@code StateRecovery.listUntracedChildren}. */
+    public List<String> listUntracedChildren(BitSet links, IntPredicate isSelected) {
         BitSet untraced = new BitSet();
         BitSet unconfirmed = new BitSet();
         for (Child child : children.getAll()) {
             unconfirmed.set(child.number, !child.hasHadSession() || child.isAwaitingRestore());
         }
-        for (RetainedHops.Key hop : synchronizer.listExcessHops()) {
+        for (RetainedHops.Key hop : excessHops.get()) {
             // A Hello without a survey does not name the hop's exit port.
             unconfirmed.set(hop.domain());
             if (topology.findExit(hop.domain(), hop.entryPort()) >= 0 && links.get(hop.entryPort())) {

@@ -1,4 +1,4 @@
-package io.bulkhead.controller.parent.update;
+package io.bulkhead.controller.parent.recovery;
 
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
@@ -61,13 +61,12 @@ public final class ChildSurveys {
     private final BitSet unreadExits = new BitSet();
 
     /** The hops that the packets of one label reach, up to an endpoint or the region's boundary. */
-    static final class Trace {
-        final List<RetainedHops.Key> hops = new ArrayList<>();
-        long minRateKbps = Long.MAX_VALUE;
+    public static final class Trace {
+        public final List<RetainedHops.Key> hops = new ArrayList<>();
+        public long minRateKbps = Long.MAX_VALUE;
 
         /** The child at whose unread port the trace ends, if it does. */
-        @Nullable
-        Child unreadChild;
+        public @Nullable Child unreadChild;
 
         private final RouteRecord.Builder route;
         private boolean isComplete;
@@ -76,8 +75,7 @@ public final class ChildSurveys {
             route = RouteRecord.newBuilder().setLabel(label);
         }
 
-        @Nullable
-        RouteRecord findRoute() {
+        public @Nullable RouteRecord findRoute() {
             return isComplete ? route.build() : null;
         }
     }
@@ -102,13 +100,13 @@ public final class ChildSurveys {
         }
     }
 
-    ChildSurveys(ParentContext context) {
+    public ChildSurveys(ParentContext context) {
         this.context = context;
         topology = context.topology();
     }
 
     /** Returns the surveys of a group that knows of no loss: only the children that have not accepted its log are unread. */
-    static ChildSurveys fromSessions(ParentContext context) {
+    public static ChildSurveys fromSessions(ParentContext context) {
         ChildSurveys surveys = new ChildSurveys(context);
         context.children().getAll().stream()
                 .filter(Child::hasHadSession)
@@ -116,7 +114,7 @@ public final class ChildSurveys {
         return surveys;
     }
 
-    void addHello(Child child, Hello hello) {
+    public void addHello(Child child, Hello hello) {
         hellos.put(child.number, hello);
         indexUnread(child, hello);
         Table<Integer, Integer, SurveyedHop> table = getHops(child.number);
@@ -157,12 +155,12 @@ public final class ChildSurveys {
         return hops.computeIfAbsent(domain, unused -> TreeBasedTable.<Integer, Integer, SurveyedHop>create());
     }
 
-    List<Hop> listHops(Child child) {
+    public List<Hop> listHops(Child child) {
         return getHops(child.number).values().stream().map(SurveyedHop::getHop).toList();
     }
 
     /** Forgets the hops that the group has removed since their survey. */
-    void retainHops(Child child, Predicate<RetainedHops.Key> isInstalled) {
+    public void retainHops(Child child, Predicate<RetainedHops.Key> isInstalled) {
         getHops(child.number)
                 .values()
                 .removeIf(surveyed -> !isInstalled.test(new RetainedHops.Key(child.number, surveyed.getHop())));
@@ -177,19 +175,19 @@ public final class ChildSurveys {
     }
 
     /** A domain lists what its log has for an unread switch, which may be dead. A region lists nothing for an absent child. */
-    boolean isComplete(boolean requiresAllSwitches) {
+    public boolean isComplete(boolean requiresAllSwitches) {
         return context.children().getAll().stream()
                 .allMatch(child -> hasSurvey(child.number)
                         && (countUnread(child) == 0 || !(child.isRegion || requiresAllSwitches)));
     }
 
-    int countUnread(Child child) {
+    public int countUnread(Child child) {
         return getHello(child.number).getUnreadPortsCount()
                 + getHello(child.number).getUnreadEndpointsCount();
     }
 
     /** Returns the most hops, requests and statuses that the survey of {@code child} can add to a region's Hello. */
-    long countEntries(Child child) {
+    public long countEntries(Child child) {
         List<SurveyedFlow> flows = listFlows(child);
         long prefixCount = flows.stream()
                 .flatMap(flow -> flow.getPathsList().stream())
@@ -199,11 +197,11 @@ public final class ChildSurveys {
         return prefixCount + 2L * flows.size() + getHops(child.number).size();
     }
 
-    boolean isEndpointUnread(EndpointEntry endpoint) {
+    public boolean isEndpointUnread(EndpointEntry endpoint) {
         return !hasSurvey(endpoint.getDomain()) || unreadEndpoints.get(endpoint.getNumber());
     }
 
-    boolean isExitUnread(int link) {
+    public boolean isExitUnread(int link) {
         int domain = topology.getFromDomain(link);
         return domain != topology.getOutsideDomain() && (!hasSurvey(domain) || unreadExits.get(link));
     }
@@ -214,7 +212,7 @@ public final class ChildSurveys {
     }
 
     /** Returns the keys of the flows whose ingress switch may have other paths than the survey lists. */
-    Set<Long> findUnconfirmedKeys(int domain) {
+    public Set<Long> findUnconfirmedKeys(int domain) {
         return getHello(domain).getReport().getIngressesList().stream()
                 .filter(IngressStatus::getUnconfirmed)
                 .map(IngressStatus::getFlowKey)
@@ -222,7 +220,7 @@ public final class ChildSurveys {
     }
 
     /** Returns the hops that lead to an unread port, and those after a child that may have paths which it has not listed. */
-    Set<RetainedHops.Key> findUndecidedHops(Predicate<Child> hasPendingFlows) {
+    public Set<RetainedHops.Key> findUndecidedHops(Predicate<Child> hasPendingFlows) {
         BitSet uncertainChildren = new BitSet();
         for (Child child : context.children().getAll()) {
             uncertainChildren.set(
@@ -243,8 +241,8 @@ public final class ChildSurveys {
         return undecided;
     }
 
-    /** As {@link StateRecovery#describeUnread}. */
-    void describeUnread(Hello.Builder hello, Set<RetainedHops.Key> retainedHops) {
+    /** Adds to a region's Hello the ports and endpoints at which it may have hops and flows that it does not list. */
+    public void describeUnread(Hello.Builder hello, Set<RetainedHops.Key> retainedHops) {
         Set<Integer> ports = new TreeSet<>();
         retainedHops.stream()
                 .filter(key -> topology.findExit(key.domain(), key.entryPort()) >= 0)
@@ -264,7 +262,7 @@ public final class ChildSurveys {
     }
 
     /** Returns the well-formed flows that start in {@code child}. */
-    List<SurveyedFlow> listFlows(Child child) {
+    public List<SurveyedFlow> listFlows(Child child) {
         return getHello(child.number).getSurvey().getFlowsList().stream()
                 .filter(flow -> isEndpointOf(
                                 topology.findEndpoint(
@@ -279,7 +277,7 @@ public final class ChildSurveys {
         return endpoint != null && endpoint.getDomain() == domain;
     }
 
-    Trace traceRoute(Child source, SurveyedPath path) {
+    public Trace traceRoute(Child source, SurveyedPath path) {
         Trace trace = new Trace(path.getRouteLabel());
         if (!source.isRegion) {
             return followExit(trace, source.number, path.getExitPort());

@@ -1,4 +1,4 @@
-package io.bulkhead.controller.parent;
+package io.bulkhead.controller.parent.recovery;
 
 import com.google.protobuf.ByteString;
 import io.bulkhead.controller.parent.child.Child;
@@ -19,7 +19,7 @@ import java.util.List;
  * What each child may have seen of this group's log. A child logs the log position in its Commands, and rejects a Welcome
  * that does not cover it, so a group with old or empty disks cannot undo what it has forgotten.
  */
-final class ChildRecords {
+public final class ChildRecords {
     private static final long MAX_CLAIMED_TERM = Long.MAX_VALUE / 2;
 
     private final BoundaryTopology topology;
@@ -33,7 +33,7 @@ final class ChildRecords {
     /** The children whose {@code max_log_position} is durably cleared, so that they may see later positions. */
     private final BitSet currentChildren = new BitSet();
 
-    ChildRecords(ParentContext context, StoreContents store) {
+    public ChildRecords(ParentContext context, StoreContents store) {
         topology = context.topology();
         batch = context.batch();
         counters = context.counters();
@@ -60,11 +60,11 @@ final class ChildRecords {
         counters.skipLostPositions(context.environment().getWallTimeMs());
     }
 
-    long getTerm(Child child) {
+    public long getTerm(Child child) {
         return term + records[child.number].getTermOffset();
     }
 
-    Welcome.Builder createWelcome(Child child) {
+    public Welcome.Builder createWelcome(Child child) {
         return Welcome.newBuilder()
                 .setParentTerm(getTerm(child))
                 .setMaxLogPosition(getMaxLogPosition(child))
@@ -72,7 +72,7 @@ final class ChildRecords {
     }
 
     /** Returns whether a rejection by {@code child} shows no loss: one is known already, or the child has accepted this leader. */
-    boolean isOverridden(Child child) {
+    public boolean isOverridden(Child child) {
         return getMaxLogPosition(child) == Long.MAX_VALUE;
     }
 
@@ -82,11 +82,11 @@ final class ChildRecords {
     }
 
     /** Returns the value of {@code Commands.log_position}. */
-    long getLogPosition(Child child) {
+    public long getLogPosition(Child child) {
         return currentChildren.get(child.number) ? counters.getCommittedPosition() : 0;
     }
 
-    void onSessionOpened(Child child, long maxHeapBytes) {
+    public void onSessionOpened(Child child, long maxHeapBytes) {
         child.setMaxHeapBytes(maxHeapBytes);
         if (records[child.number].getMaxHeapBytes() != maxHeapBytes) {
             putRecord(child, records[child.number].toBuilder().setMaxHeapBytes(maxHeapBytes));
@@ -97,15 +97,15 @@ final class ChildRecords {
         }
     }
 
-    UnusedElements getUnusedElements(Child child) {
+    public UnusedElements getUnusedElements(Child child) {
         return records[child.number].getUnusedElements();
     }
 
-    void setUnusedElements(Child child, UnusedElements unused) {
+    public void setUnusedElements(Child child, UnusedElements unused) {
         putRecord(child, records[child.number].toBuilder().setUnusedElements(unused));
     }
 
-    void writeMemberLimits(Child child, long nowNs) {
+    public void writeMemberLimits(Child child, long nowNs) {
         List<MemberLimitRecord> limits = child.memberLimits.takeChangedRecords(nowNs);
         if (limits != null) {
             putRecord(
@@ -114,7 +114,7 @@ final class ChildRecords {
     }
 
     /** Makes {@code child} accept the next Welcome. Each child has its own term, so a false {@code claimedTerm} affects no other. */
-    void overrideRejection(Child child, long claimedTerm) {
+    public void overrideRejection(Child child, long claimedTerm) {
         long nextTerm = Math.max(getTerm(child), Math.min(claimedTerm, MAX_CLAIMED_TERM) + 1);
         putRecord(
                 child,

@@ -1,11 +1,10 @@
-package io.bulkhead.controller.parent;
+package io.bulkhead.controller.parent.recovery;
 
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
-import io.bulkhead.controller.parent.update.EntryMatch;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.Hello;
@@ -25,7 +24,7 @@ import java.util.stream.Stream;
  * began empty records where it has sent nothing, and changes that record before it sends. So an intact log has no foreign rule,
  * whatever its children lose. A log that no intact child has accepted may be old, so it records its domains' unread endpoints too.
  */
-final class ForeignRules {
+public final class ForeignRules {
     private final ParentContext context;
     private final BoundaryTopology topology;
     private final ChildRecords records;
@@ -33,7 +32,7 @@ final class ForeignRules {
     /** By child number: the changes of its record that must be durable before it gets a hop. */
     private final int[] uncommittedCounts;
 
-    ForeignRules(ParentContext context, ChildRecords records) {
+    public ForeignRules(ParentContext context, ChildRecords records) {
         this.context = context;
         this.records = records;
         topology = context.topology();
@@ -44,7 +43,7 @@ final class ForeignRules {
         context.flows().addChangeListener(this::onFlowChanged);
     }
 
-    boolean hasForeignRule(Child child, Hello hello) {
+    public boolean hasForeignRule(Child child, Hello hello) {
         UnusedElements unused = records.getUnusedElements(child);
         if (unused.getIsAll()) {
             return hello.getHopsCount() + hello.getAdoptedFlowsCount() > 0;
@@ -73,7 +72,7 @@ final class ForeignRules {
      * Returns whether a switch has a rule that is later than the log, as after a return to old disks. A log keeps a flow until
      * its switch confirms the removal. A flow with a key of this tier comes from a region's own log, which may be the old one.
      */
-    boolean hasLaterRule(Child child, Hello hello) {
+    public boolean hasLaterRule(Child child, Hello hello) {
         return hasLaterVersion(hello)
                 || (!context.counters().isRecovering()
                         && streamUnknownFlows(child, hello)
@@ -81,7 +80,7 @@ final class ForeignRules {
     }
 
     /** Such a region cannot have noticed that its own log is old. A log that began empty has its record instead. */
-    boolean hasReadNoDomain(Child child, Hello hello) {
+    public boolean hasReadNoDomain(Child child, Hello hello) {
         return child.isRegion
                 && !records.getUnusedElements(child).getIsAll()
                 && hello.getUnreadEndpointsCount() > 0
@@ -99,7 +98,7 @@ final class ForeignRules {
      * Precedes a session under a log that no intact child has accepted. The children that have not been read may still show that the log
      * is old. A region's endpoints are not recorded, since one of its domains could then block it.
      */
-    void markLogUnverified() {
+    public void markLogUnverified() {
         skipLostLabels();
         for (Child child : context.children().getAll()) {
             if (child.hasHadSession()) {
@@ -114,7 +113,7 @@ final class ForeignRules {
     }
 
     /** A region with empty disks accepts an empty log before it notices its loss, so that log never counts as unverified. */
-    void onStateLost(Child child) {
+    public void onStateLost(Child child) {
         if (child.isRegion && !records.getUnusedElements(child).equals(UnusedElements.getDefaultInstance())) {
             skipLostLabels();
         }
@@ -126,7 +125,7 @@ final class ForeignRules {
     }
 
     /** Precedes the synchronization of {@code hello}, which ends the disputes of a child that has read everything. */
-    void recordUnreadSwitches(Child child, Hello hello) {
+    public void recordUnreadSwitches(Child child, Hello hello) {
         boolean mayHaveLaterRules =
                 child.mayHaveLaterRules() && hello.getUnreadPortsCount() + hello.getUnreadEndpointsCount() > 0;
         child.setMayHaveLaterRules(
@@ -135,7 +134,7 @@ final class ForeignRules {
     }
 
     /** Only the elements that the child has not read yet may still turn out to have a foreign rule. */
-    void onSessionOpened(Child child, Session session, Hello hello) {
+    public void onSessionOpened(Child child, Session session, Hello hello) {
         UnusedElements unused = records.getUnusedElements(child);
         setUnusedElements(
                 child,
@@ -191,7 +190,7 @@ final class ForeignRules {
     }
 
     /** Records the ports of {@code hops} as used, and returns whether that is durable, so that they may be sent. */
-    boolean recordHops(Child child, List<Hop> hops) {
+    public boolean recordHops(Child child, List<Hop> hops) {
         UnusedElements unused = records.getUnusedElements(child);
         if (unused.getPortsCount() > 0 && !hops.isEmpty()) {
             Set<Integer> ports = hops.stream().map(Hop::getEntryPort).collect(Collectors.toSet());
