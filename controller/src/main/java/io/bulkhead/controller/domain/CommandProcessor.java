@@ -142,7 +142,7 @@ final class CommandProcessor {
         if (routeLabel != DataPlane.NO_LABEL
                 && context.interior.portLoads.isStaleLabel(routeLabel)
                 && !context.routes.hasRoute(routeLabel)) {
-            context.routes.failRoute(routeLabel, nowNs);
+            context.routes.failRoute(routeLabel, "a stale path has their label", nowNs);
         }
     }
 

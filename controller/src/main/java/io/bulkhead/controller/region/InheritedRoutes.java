@@ -95,7 +95,7 @@ final class InheritedRoutes implements RouteTable.Listener {
     void failRoute(int label, long nowNs) {
         Route route = findRoute(label);
         if (route != null) {
-            context.failures().failRoute(route, nowNs);
+            context.failures().failRoute(route, "the parent reported their failure", nowNs);
         }
     }
 
@@ -189,7 +189,7 @@ final class InheritedRoutes implements RouteTable.Listener {
         } else if (hops.stream().anyMatch(hop -> unreadPorts.contains(hop.getEntryPort()) && !entry.hasLeg(hop))) {
             report.addUnconfirmedRoute(first.getRouteLabel());
         } else if (!entry.hasLeg(first)) {
-            context.failures().failRoute(entry.route(), nowNs);
+            context.failures().failRoute(entry.route(), "the parent named another leg", nowNs);
         } else {
             context.engine().requests.setInheritedRate(entry.route(), first.getRateKbps(), first.getIsOverbooked());
             return entry.route().isFailed() ? null : entry.route();
@@ -300,7 +300,7 @@ final class InheritedRoutes implements RouteTable.Listener {
     private void removeRoute(Entry entry, long nowNs) {
         Route route = entry.route();
         if (!route.paths.isEmpty()) {
-            context.failures().failRoute(route, nowNs);
+            context.failures().failRoute(route, "the parent removed their hops", nowNs);
         }
         context.engine().requests.setInheritedRate(route, 0, false);
         entries.remove(route.label);

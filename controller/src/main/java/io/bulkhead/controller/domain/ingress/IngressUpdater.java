@@ -176,7 +176,8 @@ public final class IngressUpdater {
                 return reject(leg == null ? Rejection.UNKNOWN_LEG : Rejection.INVALID);
             }
             if (leg.hasExitPort() && context.routes.isKnownFailed(routeLabel, leg)) {
-                context.routes.failRoute(routeLabel, context.environment.getTimeNs());
+                context.routes.failRoute(
+                        routeLabel, "a commit named them after their failure", context.environment.getTimeNs());
                 return reject(Rejection.FAILED_ROUTE);
             }
             if (!interior.isUsable(leg)) {

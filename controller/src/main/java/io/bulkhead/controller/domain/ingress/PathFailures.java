@@ -122,7 +122,7 @@ public final class PathFailures {
                 Leg leg = path.getLeg();
                 // The first leg belongs to this flow alone, but the exit port is the route's first link.
                 if (leg.hasExitPort() && !path.isRouteFailed() && interior.network.isPortDown(leg.getExitPort())) {
-                    routes.failRoute(path.getRouteLabel(), nowNs);
+                    routes.failRoute(path.getRouteLabel(), "their exit port is down", nowNs);
                 }
                 if (!path.isQueuedAsFailed && !path.flow.request.getDelegated()) {
                     displacedTraffic.addBandwidth(path.flow.getSpec().getPriority(), path.bandwidthKbps, nowNs);

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain.state;
 
+import io.bulkhead.controller.RouteCauseLog;
 import io.bulkhead.controller.domain.ingress.FlowPath;
 import io.bulkhead.controller.domain.ingress.IngressFlow;
 import io.bulkhead.controller.domain.transit.Neighbours;
@@ -72,6 +73,7 @@ public final class RouteTable {
     private final Int2ObjectMap<RecentLabels> neighbourClaims = new Int2ObjectOpenHashMap<>();
 
     private List<Route> newFailures = new ArrayList<>();
+    private final RouteCauseLog failureLog = new RouteCauseLog("Failed");
     private long failureCount;
 
     RouteTable(Neighbours neighbours, ReportBuffer reports) {
@@ -109,7 +111,8 @@ public final class RouteTable {
     }
 
     /** Fails a route on this domain's own evidence, and tells the parent and the upstream neighbours. */
-    public void failRoute(int label, long nowNs) {
+    public void failRoute(int label, String cause, long nowNs) {
+        failureLog.addRoute(label, cause);
         reports.addFailedRoute(label);
         Route route = routes.get(label);
         if (route != null && !route.isFailed) {
@@ -126,7 +129,7 @@ public final class RouteTable {
 
     /** As {@link #failRoute}, until {@link #repairRoutes}. A source never selects a failed route again. */
     public void failRepairableRoute(Route route, long nowNs) {
-        failRoute(route.label, nowNs);
+        failRoute(route.label, "a link or port of a hop is down", nowNs);
         route.isRepairable = route.isTransit();
     }
 
@@ -194,7 +197,7 @@ public final class RouteTable {
         if (route == null || !route.exitPorts.contains(port)) {
             neighbourClaims.computeIfAbsent(port, unused -> new RecentLabels()).add(label, nowNs);
         } else if (!route.isFailed && !route.isTransit()) {
-            failRoute(label, nowNs);
+            failRoute(label, "the next domain reported their failure", nowNs);
         } else if (nowNs > route.relayedAtNs + MIN_RELAY_INTERVAL_NS) {
             // Only the domain that sees the failure knows how long it lasts, so a transit domain keeps no record of it.
             route.relayedAtNs = nowNs;
@@ -214,6 +217,7 @@ public final class RouteTable {
     }
 
     public void removeExpiredFailures(long nowNs) {
+        failureLog.flush();
         recentFailures.removeExpired(nowNs);
         parentClaims.removeExpired(nowNs);
         for (RecentLabels claims : neighbourClaims.values()) {

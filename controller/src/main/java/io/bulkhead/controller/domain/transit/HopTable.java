@@ -257,7 +257,7 @@ public final class HopTable {
         } else if (hop.getLegId() != present.hop.getLegId()
                 || !isValid(hop, present.getLeg())
                 || (present.hop.getIsDormant() && isBroken(hop, present.getLeg()))) {
-            routes.failRoute(hop.getRouteLabel(), nowNs);
+            routes.failRoute(hop.getRouteLabel(), "the parent named another leg, or a broken one", nowNs);
         } else {
             long previousKbps = present.getReservedKbps();
             setHop(present, hop);
@@ -279,7 +279,7 @@ public final class HopTable {
                 || isBroken(hop, leg)
                 || routes.isKnownFailed(hop.getRouteLabel(), leg)
                 || !admission.admitHop(leg)) {
-            routes.failRoute(hop.getRouteLabel(), nowNs);
+            routes.failRoute(hop.getRouteLabel(), "a new hop has no usable leg", nowNs);
             return;
         }
         InstalledLeg installedLeg = legs.acquire(leg);
@@ -288,7 +288,7 @@ public final class HopTable {
         detectOverbooking(installed);
         markDirty(installed);
         if (legs.hasRejectedSegment(installedLeg)) {
-            routes.failRoute(hop.getRouteLabel(), nowNs);
+            routes.failRoute(hop.getRouteLabel(), "a switch rejected a segment", nowNs);
         }
     }
 
@@ -476,7 +476,7 @@ public final class HopTable {
             reports.addUnconfirmedRoute(routeLabel);
         } else {
             admission.recordRejectedHop(installed.getLeg());
-            routes.failRoute(routeLabel, nowNs);
+            routes.failRoute(routeLabel, "a switch rejected a hop", nowNs);
         }
     }
 

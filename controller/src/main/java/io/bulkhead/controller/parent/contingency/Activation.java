@@ -270,7 +270,9 @@ final class Activation {
         if (slot >= 0) {
             return false;
         }
-        admission.shutRoutes.stream().forEach(route -> engine.failures.failRoute(entries.routes.get(route), nowNs));
+        admission.shutRoutes.stream()
+                .forEach(route -> engine.failures.failRoute(
+                        entries.routes.get(route), "a reported failure activated their plan", nowNs));
         // The domains have lowered these hops, so the paths must not count as working again, whatever later reports
         // say.
         admission.triggeredSlots.stream()

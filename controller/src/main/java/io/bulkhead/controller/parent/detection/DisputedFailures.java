@@ -74,7 +74,7 @@ final class DisputedFailures {
                 disputesByLabel.remove(route.label);
                 if (!dispute.isRefuted
                         || (dispute.isReportedAgain && route.isInUse() && !disputeFailure(route, nowNs))) {
-                    failures.failRoute(route, nowNs);
+                    failures.failRoute(route, "no probe refuted a quarantined domain's report", nowNs);
                 }
             }
         }

@@ -353,7 +353,7 @@ final class RouteChecks {
                         cannotReportCuts(domain) || children.getChild(domain).hasUnreachableDomain());
         long minSilenceMs = MIN_SHUTTING_SILENCE_MS + (hasUnpingedDomain ? check.getMaxDelayNs() / Timing.MS : 0);
         if (silenceMs >= minSilenceMs && loss.lostCount() >= minLossMs / silenceMs) {
-            failures.failLossyRoute(route, loss.fromIndex(), loss.toIndex(), nowNs);
+            failures.failLossyRoute(route, loss.fromIndex(), loss.toIndex(), "all packets were lost", nowNs);
         }
     }
 

@@ -71,7 +71,7 @@ final class TransitShutdown {
         if (nowNs != announcedNs) {
             for (Route route : announcedRoutes) {
                 shutRouteCount += route.isInUse() ? 1 : 0;
-                failures.failRoute(route, nowNs);
+                failures.failRoute(route, "they cross a blackhole", nowNs);
             }
             announcedRoutes.clear();
         }

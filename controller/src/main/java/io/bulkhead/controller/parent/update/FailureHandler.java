@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
+import com.google.common.base.Ascii;
+import io.bulkhead.controller.RouteCauseLog;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Impairment;
@@ -36,6 +38,8 @@ public final class FailureHandler {
     private final LossListener lossListener;
     private final DelayQueue<Flow> damagedFlows;
     private final DelayQueue<Flow> slowRepairs;
+    private final RouteCauseLog failureLog = new RouteCauseLog("Failed");
+    private final RouteCauseLog impairmentLog = new RouteCauseLog("Impaired");
     private long coalesceUntilNs = Long.MIN_VALUE;
     private long failedRouteCount;
 
@@ -67,9 +71,9 @@ public final class FailureHandler {
     }
 
     /** Fails a route on the word of a domain on it. Any of {@code domains[fromIndex]} to {@code domains[toIndex]} may be the cause. */
-    void failReportedRoute(Route route, int fromIndex, int toIndex, long nowNs) {
+    void failReportedRoute(Route route, int fromIndex, int toIndex, String cause, long nowNs) {
         chargeDomains(route, fromIndex, toIndex, nowNs);
-        failRoute(route, nowNs);
+        failRoute(route, cause, nowNs);
     }
 
     /** Each domain that may be the cause is charged the time that the route's flows have lost. */
@@ -148,7 +152,7 @@ public final class FailureHandler {
     }
 
     /** Fails a route whose packets entered {@code domains[fromIndex]} and did not enter {@code domains[toIndex]}. */
-    public void failLossyRoute(Route route, int fromIndex, int toIndex, long nowNs) {
+    public void failLossyRoute(Route route, int fromIndex, int toIndex, String evidence, long nowNs) {
         implicateDomains(route, fromIndex, toIndex, nowNs);
         for (Path path : route.paths) {
             FailureHistory.blameDomains(path.flow, route, fromIndex, toIndex, nowNs);
@@ -157,7 +161,12 @@ public final class FailureHandler {
                 FailureHistory.blameLink(path.flow, route.getPort(toIndex - 1), nowNs);
             }
         }
-        failRoute(route, nowNs);
+        failRoute(route, evidence + describeSpan(route, fromIndex, toIndex), nowNs);
+    }
+
+    private String describeSpan(Route route, int fromIndex, int toIndex) {
+        return " between domains " + context.children.getChild(route.domains[fromIndex]).id + " and "
+                + context.children.getChild(route.domains[toIndex]).id;
     }
 
     /** Fails a route that no probe got through. The counters show where they stopped, if they can. */
@@ -167,18 +176,19 @@ public final class FailureHandler {
         int toIndex = silentIndex > 0 ? silentIndex : route.links.length;
         // The source counts nothing before the commit, so only a later domain can witness that probes were sent.
         lossListener.onProbesLost(route, fromIndex, toIndex, silentIndex > 1, nowNs);
-        failLossyRoute(route, fromIndex, toIndex, nowNs);
+        failLossyRoute(route, fromIndex, toIndex, "the first probes were lost", nowNs);
     }
 
     /**
      * Shuts a route before its flows have replacements. Nothing is logged first: a new leader that still knows the route
      * learns of its failure from the children.
      */
-    public void failRoute(Route route, long nowNs) {
+    public void failRoute(Route route, String cause, long nowNs) {
         if (!route.isInUse()) {
             return;
         }
         failedRouteCount++;
+        failureLog.addRoute(route.label, cause);
         notices.notifySource(route);
         for (Path path : route.paths) {
             if (path.getState() == PathState.LIVE || path.getState() == PathState.OFFERED) {
@@ -211,6 +221,12 @@ public final class FailureHandler {
     private void setImpairment(Route route, @Nullable Impairment impairment) {
         if (!route.isInUse() || Objects.equals(impairment, route.getImpairment())) {
             return;
+        }
+        if (impairment != null && route.getImpairment() == null) {
+            impairmentLog.addRoute(
+                    route.label,
+                    "of " + Ascii.toLowerCase(impairment.health().getCause().name())
+                            + describeSpan(route, impairment.fromIndex(), impairment.toIndex()));
         }
         context.paths.setImpairment(route, impairment);
         for (Path path : route.paths) {
@@ -263,6 +279,8 @@ public final class FailureHandler {
     }
 
     void publishSlowRepairs(long nowNs) {
+        failureLog.flush();
+        impairmentLog.flush();
         damagedFlows.drainDue(nowNs, flow -> {
             if (isUnrepaired(flow)) {
                 slowRepairs.add(flow, nowNs);

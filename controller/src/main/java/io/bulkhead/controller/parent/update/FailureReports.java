@@ -87,12 +87,13 @@ public final class FailureReports {
         if (!limit.hasToken(nowNs)) {
             return false;
         }
+        String cause = "domain " + child.id + " reported link " + link + " down";
         for (int directedLink = 2 * link; directedLink < 2 * link + 2; directedLink++) {
             List<Route> linkRoutes = routes.copyRoutesOnLink(directedLink);
             limit.chargeTokens(linkRoutes.size(), nowNs);
             for (Route route : linkRoutes) {
                 int index = route.findLinkIndex(directedLink);
-                applyReport(child, route, index, index + 1, isCurrent, nowNs);
+                applyReport(child, route, index, index + 1, isCurrent, cause, nowNs);
             }
         }
         return true;
@@ -113,16 +114,18 @@ public final class FailureReports {
         // A source may only be passing on what a domain downstream said.
         int index = route.findDomainIndex(child.number);
         int toIndex = index == 0 ? route.links.length : Math.min(index + 1, route.links.length);
-        applyReport(child, route, index, toIndex, isCurrent, nowNs);
+        String cause = "domain " + child.id + " reported their failure";
+        applyReport(child, route, index, toIndex, isCurrent, cause, nowNs);
         Session session = child.getSession();
         if (index == 0 && route.isInUse() && session != null) {
             // The reporting leader has given the route up for good, and will not name it again. It reports ahead of its
             // log, though, so its successor may still use the route.
-            session.runWhenApplied(() -> applyReport(child, route, index, toIndex, true, parent.getTimeNs()));
+            session.runWhenApplied(() -> applyReport(child, route, index, toIndex, true, cause, parent.getTimeNs()));
         }
     }
 
-    private void applyReport(Child child, Route route, int fromIndex, int toIndex, boolean isCertain, long nowNs) {
+    private void applyReport(
+            Child child, Route route, int fromIndex, int toIndex, boolean isCertain, String cause, long nowNs) {
         if (!route.isInUse()) {
             return;
         }
@@ -133,7 +136,7 @@ public final class FailureReports {
         if (route.getSourceDomain() == parent.topology().getOutsideDomain()) {
             repairableRoutes.add(route);
         }
-        failures.failReportedRoute(route, fromIndex, toIndex, nowNs);
+        failures.failReportedRoute(route, fromIndex, toIndex, cause, nowNs);
     }
 
     /** In a region: takes the repairable routes into use again, until a child repeats their failure. */

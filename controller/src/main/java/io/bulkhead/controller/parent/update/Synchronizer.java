@@ -189,7 +189,7 @@ final class Synchronizer {
             recovery.addUnreadBandwidth(expected.getRateKbps());
         } else if (isMissing) {
             // A leg cannot be recreated from its ID, and an earlier leader may have shut the route.
-            failures.failRoute(route, nowNs);
+            failures.failRoute(route, "domain " + context.children.getChild(domain).id + " lacks their hop", nowNs);
         } else if (deferredReductions != null
                 && Objects.requireNonNull(actual).getRateKbps() > expected.getRateKbps()) {
             reduceHop(domain, session, actual, () -> context.paths.markChanged(route));
