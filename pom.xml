@@ -12,6 +12,7 @@
     <module>model</module>
     <module>protocol</module>
     <module>routing</module>
+    <module>allocation</module>
     <module>transport</module>
     <module>replication</module>
     <module>agreement</module>

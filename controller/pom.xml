@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.bulkhead</groupId>
-      <artifactId>bulkhead-routing</artifactId>
+      <artifactId>bulkhead-allocation</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

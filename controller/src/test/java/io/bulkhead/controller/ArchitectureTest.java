@@ -43,7 +43,7 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-            .importPackages("io.bulkhead.controller", "io.bulkhead.routing")
+            .importPackages("io.bulkhead.controller", "io.bulkhead.allocation", "io.bulkhead.routing")
             .that(describe("are not generated", not(assignableTo(MessageLiteOrBuilder.class))));
 
     @Test

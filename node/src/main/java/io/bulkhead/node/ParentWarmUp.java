@@ -1,6 +1,7 @@
 package io.bulkhead.node;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.allocation.WarmUpNetwork;
 import io.bulkhead.controller.parent.ParentController;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.IpProtocol;
@@ -10,7 +11,6 @@ import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.routing.BoundaryTopology;
-import io.bulkhead.routing.WarmUpNetwork;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.bulkhead.node;
 
+import io.bulkhead.allocation.RoutingWarmUp;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.model.ParentInventory;
-import io.bulkhead.routing.RoutingWarmUp;
 import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.Role;

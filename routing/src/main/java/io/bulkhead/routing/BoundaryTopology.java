@@ -7,6 +7,7 @@ import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.Site;
 import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -43,22 +44,22 @@ public final class BoundaryTopology {
     private final PortContract[] contracts;
 
     /** By directed link. */
-    final int[] fromDomains;
+    public final int[] fromDomains;
 
     /** By directed link: its index among the {@link #exits} of the domain that it leaves. */
-    final int[] exitIndexes;
+    public final int[] exitIndexes;
 
     /** By domain: the directed links that leave it. Their order defines the domain's port indexes. */
-    final int[][] exits;
+    public final int[][] exits;
 
     /** By link. */
-    final int[] latenciesUs;
+    public final int[] latenciesUs;
 
     /** By link. */
-    final int[][] linkSrlgs;
+    public final int[][] linkSrlgs;
 
     /** By shared SRLG: its boundary links. */
-    final int[][] srlgLinks;
+    public final int[][] srlgLinks;
 
     public BoundaryTopology(ParentInventory inventory) {
         this.inventory = inventory;
@@ -123,7 +124,7 @@ public final class BoundaryTopology {
                         .toList());
     }
 
-    static <T> int getArraySize(List<T> elements, ToIntFunction<T> getNumber) {
+    public static <T> int getArraySize(List<T> elements, ToIntFunction<T> getNumber) {
         return elements.stream().mapToInt(getNumber).max().orElse(-1) + 1;
     }
 
@@ -243,7 +244,7 @@ public final class BoundaryTopology {
     }
 
     /** Returns the port index of an untrusted port number. */
-    int getPortIndex(int domain, int port) throws InvalidClaimException {
+    public int getPortIndex(int domain, int port) throws InvalidClaimException {
         int exit = findExit(domain, port);
         if (exit < 0) {
             throw new InvalidClaimException(
@@ -256,16 +257,16 @@ public final class BoundaryTopology {
         return exitIndexes[exit];
     }
 
-    PortContract getContract(int domain) {
+    public PortContract getContract(int domain) {
         return contracts[domain];
     }
 
-    int getLightLatencyUs(int domain, int entryIndex, int exitIndex) {
+    public int getLightLatencyUs(int domain, int entryIndex, int exitIndex) {
         return lightLatenciesUs[domain][entryIndex * exits[domain].length + exitIndex];
     }
 
     /** Rejects a latency between two port indexes that is below that of light. */
-    void checkLatency(int domain, int entryIndex, int exitIndex, int latencyUs) throws InvalidClaimException {
+    public void checkLatency(int domain, int entryIndex, int exitIndex, int latencyUs) throws InvalidClaimException {
         int[] domainExits = exits[domain];
         int lightUs = getLightLatencyUs(domain, entryIndex, exitIndex);
         if (latencyUs < lightUs) {
@@ -281,12 +282,12 @@ public final class BoundaryTopology {
         return srlg >= 0 && knownSrlgs.get(srlg);
     }
 
-    int getEndpointCount(int domain) {
+    public int getEndpointCount(int domain) {
         return endpointCounts[domain];
     }
 
     /** Returns the endpoint's index among those of its domain. */
-    int getEndpointIndex(int endpoint) {
+    public int getEndpointIndex(int endpoint) {
         return endpointIndexes[endpoint];
     }
 
@@ -294,8 +295,19 @@ public final class BoundaryTopology {
         return srlgLinks.length;
     }
 
-    /** Visits the IDs of the legs in {@code domain} of a path that starts in {@code sourceDomain}. */
+    /** Visits the IDs of the legs in {@code domain} of a path, or a part of one, that starts in {@code sourceDomain}. */
     public void visitLegs(int sourceDomain, PathRecord path, int domain, LongConsumer visitor) {
-        RequestFactory.visitLegs(this, sourceDomain, path, domain, visitor);
+        RouteRecord route = path.getRoute();
+        if (domain == sourceDomain && path.getFirstLegId() != 0) {
+            visitor.accept(path.getFirstLegId());
+        }
+        if (domain == sourceDomain && route.getPrefixId() != 0) {
+            visitor.accept(route.getPrefixId());
+        }
+        for (int index = 0; index < route.getLinksCount(); index++) {
+            if (getToDomain(route.getLinks(index)) == domain) {
+                visitor.accept(route.getLegIds(index));
+            }
+        }
     }
 }

@@ -114,7 +114,7 @@ final class CorrectionBuilder {
         return true;
     }
 
-    /** Also compares the bounds between ports that {@link CorrectionParser} infers, which a higher row can lower. */
+    /** Also compares the bounds between ports that the parent infers, which a higher row can lower. */
     private static boolean isRowAtMost(int[] firstUs, int[] secondUs) {
         if (Arrays.equals(firstUs, secondUs)) {
             return true;
@@ -124,8 +124,8 @@ final class CorrectionBuilder {
                 return false;
             }
             for (int far = 0; firstUs[near] < secondUs[near] && far < firstUs.length; far++) {
-                if (CorrectionParser.inferBoundUs(firstUs[near], firstUs[far])
-                        > CorrectionParser.inferBoundUs(secondUs[near], secondUs[far])) {
+                if (Latency.inferBoundUs(firstUs[near], firstUs[far])
+                        > Latency.inferBoundUs(secondUs[near], secondUs[far])) {
                     return false;
                 }
             }

@@ -6,8 +6,8 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** What two paths may not share, besides links. */
-record DiversityRules(boolean node, boolean srlg, boolean domain) {
-    static DiversityRules of(FlowSpec spec) {
+public record DiversityRules(boolean node, boolean srlg, boolean domain) {
+    public static DiversityRules of(FlowSpec spec) {
         int mask = 0;
         for (int index = 0; index < spec.getDiversityCount(); index++) {
             mask |= 1 << spec.getDiversityValue(index);
@@ -19,7 +19,7 @@ record DiversityRules(boolean node, boolean srlg, boolean domain) {
     }
 
     /** Returns the flow's diversity as an operator writes it, such as {@code node|srlg}. */
-    static String formatDiversity(FlowSpec spec) {
+    public static String formatDiversity(FlowSpec spec) {
         return spec.getDiversityList().stream()
                 .map(diversity -> diversity.name().toLowerCase(Locale.ROOT))
                 .collect(Collectors.joining("|"));

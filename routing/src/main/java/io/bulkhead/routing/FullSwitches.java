@@ -90,7 +90,7 @@ public final class FullSwitches {
         return new LocalPlacement(placement.legs().subList(0, pathCount), refusal, true);
     }
 
-    static Refusal addCause(Refusal refusal, String domainId) {
+    public static Refusal addCause(Refusal refusal, String domainId) {
         return Refusals.createRefusal(
                 refusal.getReason(),
                 describeCause(domainId) + ", or that domain's heap no further hop; " + refusal.getDetail());

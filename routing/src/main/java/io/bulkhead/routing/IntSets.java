@@ -5,13 +5,13 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /** Sets of a few numbers, as immutable unsorted arrays. */
-final class IntSets {
-    static final int[] EMPTY = {};
+public final class IntSets {
+    public static final int[] EMPTY = {};
 
     private IntSets() {}
 
     /** Returns the first value of {@code set} that satisfies {@code predicate}, or -1. */
-    static int findMatch(int[] set, IntPredicate predicate) {
+    public static int findMatch(int[] set, IntPredicate predicate) {
         for (int value : set) {
             if (predicate.test(value)) {
                 return value;
@@ -20,7 +20,7 @@ final class IntSets {
         return -1;
     }
 
-    static int[] add(int[] set, int value) {
+    public static int[] add(int[] set, int value) {
         if (Ints.contains(set, value)) {
             return set;
         }
@@ -29,7 +29,7 @@ final class IntSets {
         return result;
     }
 
-    static int[] union(int[] set, int[] values) {
+    public static int[] union(int[] set, int[] values) {
         int[] result = set;
         for (int value : values) {
             result = add(result, value);

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * ledger: the caller reserves the legs that it adopts.
  */
 public final class InteriorRouter {
+    /** Of one correction. A parent rejects more. */
+    public static final int MAX_ALTERNATIVE_COUNT = 32;
+
     private final InteriorGraph graph;
     private final InteriorState state;
     private final CapacityLedger ledger;
@@ -154,7 +157,7 @@ public final class InteriorRouter {
         }
     }
 
-    /** Returns, once, the mask of the {@link Shortage#getBandwidthClass}es for which a full link of a correction has room. */
+    /** Returns, once, the mask of the {@link ShortageWatch#getBandwidthClass}es for which a full link of a correction has room. */
     public int takeUnblockedBandwidths() {
         return shortages.takeUnblockedClasses();
     }

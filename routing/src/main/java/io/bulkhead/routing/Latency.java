@@ -8,24 +8,32 @@ public final class Latency {
     public static final int UNREACHABLE = 1 << 29;
 
     /** The largest bound; any connection that exists satisfies it. */
-    static final int UNBOUNDED = UNREACHABLE - 1;
+    public static final int UNBOUNDED = UNREACHABLE - 1;
 
     private Latency() {}
 
     /** Converts a {@code uint32} latency, mapping every larger value to {@link #UNREACHABLE}. */
-    static int clampLatency(int unsignedUs) {
+    public static int clampLatency(int unsignedUs) {
         return unsignedUs < 0 ? UNREACHABLE : Math.min(unsignedUs, UNREACHABLE);
     }
 
-    static int clampBound(int unsignedUs) {
+    public static int clampBound(int unsignedUs) {
         return Math.min(clampLatency(unsignedUs), UNBOUNDED);
     }
 
-    static int add(int firstUs, int secondUs) {
+    public static int add(int firstUs, int secondUs) {
         return Math.min(firstUs + secondUs, UNREACHABLE);
     }
 
-    static String formatMillis(int latencyUs) {
+    public static String formatMillis(int latencyUs) {
         return BigDecimal.valueOf(latencyUs, 3).stripTrailingZeros().toPlainString() + " ms";
+    }
+
+    /** Returns the least latency between two ports whose distances in one row are {@code nearUs} and {@code farUs}. */
+    public static int inferBoundUs(int nearUs, int farUs) {
+        if (farUs <= nearUs) {
+            return 0;
+        }
+        return farUs == UNREACHABLE ? UNREACHABLE : farUs - nearUs;
     }
 }

@@ -5,7 +5,7 @@ import io.bulkhead.model.network.Contracts;
 import java.util.List;
 
 /** One child's {@link Contract}, over its port indexes. Immutable. */
-final class PortContract {
+public final class PortContract {
     private final int portCount;
     private final int[] floorsUs;
     private final long[] ceilingsKbps;
@@ -23,11 +23,11 @@ final class PortContract {
         }
     }
 
-    int getFloorUs(int entryIndex, int exitIndex) {
+    public int getFloorUs(int entryIndex, int exitIndex) {
         return floorsUs[entryIndex * portCount + exitIndex];
     }
 
-    boolean permitsBandwidth(int entryIndex, int exitIndex, int bandwidthKbps) {
+    public boolean permitsBandwidth(int entryIndex, int exitIndex, int bandwidthKbps) {
         return bandwidthKbps <= ceilingsKbps[entryIndex * portCount + exitIndex];
     }
 }

@@ -5,11 +5,11 @@ import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 
 /** The wording of refusals, which is the same in every tier. */
-final class Refusals {
+public final class Refusals {
     private Refusals() {}
 
     /** Explains why a flow has no path at all, given its least latency when capacity is ignored. */
-    static Refusal explainNoSinglePath(FlowSpec spec, int leastLatencyUs) {
+    public static Refusal explainNoSinglePath(FlowSpec spec, int leastLatencyUs) {
         if (leastLatencyUs >= Latency.UNREACHABLE) {
             return createRefusal(
                     RefusalReason.NO_PATH,
@@ -24,7 +24,7 @@ final class Refusals {
                 "no path within " + formatBound(spec) + " has " + formatBandwidth(spec) + " of free capacity");
     }
 
-    static Refusal explainNoDiversePath(FlowSpec spec, int leastLatencyUs, boolean capacityLimited) {
+    public static Refusal explainNoDiversePath(FlowSpec spec, int leastLatencyUs, boolean capacityLimited) {
         return createRefusal(
                 RefusalReason.NO_DIVERSE_PATH,
                 "no two paths with " + DiversityRules.formatDiversity(spec) + " diversity"
@@ -32,7 +32,7 @@ final class Refusals {
                         + " are within the bound; " + describeLatency(spec, leastLatencyUs));
     }
 
-    static Refusal explainGroup(FlowSpec spec, boolean needsPair, boolean capacityLimited) {
+    public static Refusal explainGroup(FlowSpec spec, boolean needsPair, boolean capacityLimited) {
         return createRefusal(
                 RefusalReason.NO_DIVERSE_PATH,
                 (needsPair ? "no pair of paths with " + DiversityRules.formatDiversity(spec) + " diversity" : "no path")
@@ -41,7 +41,7 @@ final class Refusals {
                         + " is disjoint from the other members of diversity_group " + spec.getDiversityGroup());
     }
 
-    static Refusal createRefusal(RefusalReason reason, String detail) {
+    public static Refusal createRefusal(RefusalReason reason, String detail) {
         return Refusal.newBuilder().setReason(reason).setDetail(detail).build();
     }
 

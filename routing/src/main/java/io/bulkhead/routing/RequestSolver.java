@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers the parent's requests for legs. */
 final class RequestSolver {
     /** A tree has one more leaf than branches, and each leaf can become an alternative. */
-    private static final int MAX_BRANCH_COUNT = Correction.MAX_ALTERNATIVE_COUNT - 1;
+    private static final int MAX_BRANCH_COUNT = InteriorRouter.MAX_ALTERNATIVE_COUNT - 1;
 
     /** Further branches only make a correction tighter, and each costs the domain and the parent several searches. */
     private static final int FREE_BRANCH_COUNT = 4;

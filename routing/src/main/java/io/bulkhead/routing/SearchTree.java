@@ -6,9 +6,9 @@ import java.util.Arrays;
  * The labels and the queue of one A* search, reusable without allocation. A cost is a latency plus a multiple of
  * {@link #PENALTY}, so that fewer penalties always win.
  */
-final class SearchTree {
-    static final long PENALTY = 1L << 30;
-    static final int NO_NODE = -1;
+public final class SearchTree {
+    public static final long PENALTY = 1L << 30;
+    public static final int NO_NODE = -1;
 
     /** A queue entry is the estimate above the node, which leaves 13 bits for the penalty count. */
     private static final int NODE_BITS = 20;
@@ -19,9 +19,6 @@ final class SearchTree {
     private static final ThreadLocal<SearchTree> BACKWARD_THREAD_TREE =
             ThreadLocal.withInitial(() -> new SearchTree(0));
 
-    /** For a search over boundary links, which must clear it. */
-    final ExpandedPorts expandedPorts = new ExpandedPorts();
-
     private final LongMinHeap queue = new LongMinHeap();
     private final long[] costs;
     private final int[] predecessors;
@@ -29,7 +26,7 @@ final class SearchTree {
     private final int[] visitedNodes;
     private int visitedCount;
 
-    SearchTree(int nodeCount) {
+    public SearchTree(int nodeCount) {
         costs = new long[nodeCount];
         Arrays.fill(costs, NO_COST);
         predecessors = new int[nodeCount];
@@ -38,12 +35,12 @@ final class SearchTree {
     }
 
     /** Returns a tree of at least {@code nodeCount} nodes that all searches on the calling thread share. */
-    static SearchTree getThreadTree(int nodeCount) {
+    public static SearchTree getThreadTree(int nodeCount) {
         return getTree(THREAD_TREE, nodeCount);
     }
 
-    /** As {@link #getThreadTree}, for a {@link BackwardSearch}, which alternates with another search. */
-    static SearchTree getBackwardThreadTree(int nodeCount) {
+    /** As {@link #getThreadTree}, for a backward search, which alternates with another search. */
+    public static SearchTree getBackwardThreadTree(int nodeCount) {
         return getTree(BACKWARD_THREAD_TREE, nodeCount);
     }
 
@@ -54,15 +51,15 @@ final class SearchTree {
         return threadTree.get();
     }
 
-    static int getLatencyUs(long cost) {
+    public static int getLatencyUs(long cost) {
         return (int) (cost & (PENALTY - 1));
     }
 
-    int getNodeCount() {
+    public int getNodeCount() {
         return costs.length;
     }
 
-    void clear() {
+    public void clear() {
         for (int index = 0; index < visitedCount; index++) {
             costs[visitedNodes[index]] = NO_COST;
             settled[visitedNodes[index]] = false;
@@ -71,30 +68,30 @@ final class SearchTree {
         queue.clear();
     }
 
-    long getCost(int node) {
+    public long getCost(int node) {
         return costs[node];
     }
 
     /** Returns the latency of the node's label, or {@link Latency#UNREACHABLE} if it has none. */
-    int getDistanceUs(int node) {
+    public int getDistanceUs(int node) {
         return costs[node] == NO_COST ? Latency.UNREACHABLE : getLatencyUs(costs[node]);
     }
 
-    boolean hasLabel(int node) {
+    public boolean hasLabel(int node) {
         return costs[node] != NO_COST;
     }
 
     /** Gives the node a cost that no label can lower, so that the search tests it only once. */
-    void excludeNode(int node) {
+    public void excludeNode(int node) {
         setLabelWithoutQueueing(node, -1, NO_NODE);
     }
 
-    int getPredecessor(int node) {
+    public int getPredecessor(int node) {
         return predecessors[node];
     }
 
     /** Returns the length of the node's chain of predecessors, which must be nodes. */
-    int countPredecessors(int node) {
+    public int countPredecessors(int node) {
         int count = 0;
         for (int ancestor = predecessors[node]; ancestor != NO_NODE; ancestor = predecessors[ancestor]) {
             count++;
@@ -103,13 +100,13 @@ final class SearchTree {
     }
 
     /** Gives the node a lower cost. {@code remainingUs} is a consistent lower bound on its latency to the target. */
-    void setLabel(int node, long cost, int remainingUs, int predecessor) {
+    public void setLabel(int node, long cost, int remainingUs, int predecessor) {
         setLabelWithoutQueueing(node, cost, predecessor);
         queue.add((cost + remainingUs) << NODE_BITS | node);
     }
 
     /** Gives a lower cost to a node that the caller expands at once. */
-    void setLabelWithoutQueueing(int node, long cost, int predecessor) {
+    public void setLabelWithoutQueueing(int node, long cost, int predecessor) {
         if (costs[node] == NO_COST) {
             visitedNodes[visitedCount++] = node;
         }
@@ -118,7 +115,7 @@ final class SearchTree {
     }
 
     /** Settles and returns the node with the least estimate, or returns {@link #NO_NODE}. */
-    int settleNext() {
+    public int settleNext() {
         while (!queue.isEmpty()) {
             int node = (int) (queue.removeMin() & ((1 << NODE_BITS) - 1));
             if (!settled[node]) {

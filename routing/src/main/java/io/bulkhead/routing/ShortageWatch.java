@@ -7,9 +7,9 @@ import java.util.Iterator;
 
 /**
  * The interior links that lacked capacity for a request of the parent, so that a domain can say when a retry may succeed
- * without naming them. It has at most one entry for each directed link and {@link Shortage#getBandwidthClass}.
+ * without naming them. It has at most one entry for each directed link and {@link #getBandwidthClass}.
  */
-final class ShortageWatch {
+public final class ShortageWatch {
     private final CapacityLedger ledger;
 
     /** By link and class: the least residual at which one of the requests would have fitted. */
@@ -25,7 +25,7 @@ final class ShortageWatch {
             // The link was excluded for a full switch, which the caller watches.
             return;
         }
-        int key = directedLink * Integer.SIZE + Shortage.getBandwidthClass(bandwidthKbps);
+        int key = directedLink * Integer.SIZE + getBandwidthClass(bandwidthKbps);
         thresholdsKbps.mergeLong(key, ledger.getResidualKbps(directedLink) + deficitKbps, Math::min);
     }
 
@@ -40,5 +40,10 @@ final class ShortageWatch {
             }
         }
         return classes;
+    }
+
+    /** Returns the bit that stands for {@code bandwidthKbps} in a child's {@code unblocked_bandwidths}. */
+    public static int getBandwidthClass(long bandwidthKbps) {
+        return Math.min(Integer.SIZE - 1, Long.SIZE - 1 - Long.numberOfLeadingZeros(bandwidthKbps | 1));
     }
 }

@@ -1,43 +1,69 @@
 package io.bulkhead.routing;
 
-import static io.bulkhead.routing.NetworkBuilder.CAPACITY_KBPS;
-import static io.bulkhead.routing.NetworkBuilder.createFlow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.common.collect.Lists;
 import io.bulkhead.model.Diversity;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.model.network.Domain;
+import io.bulkhead.model.network.Endpoint;
+import io.bulkhead.model.network.Inventories;
+import io.bulkhead.model.network.Link;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.SideRequest;
-import io.bulkhead.routing.SimulatedNetwork.SimulatedDomain;
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class InteriorRouterTest {
+    private static final int CAPACITY_KBPS = 1000;
     private static final int SOURCE = 0;
     private static final int DESTINATION = 3;
 
     /** A trap: the shortest path from a0 to a3 has no partner, but a pair exists. */
-    private final SimulatedDomain domain = new NetworkBuilder()
-            .addLink("a0", "a1", 1)
-            .addLink("a1", "a2", 1)
-            .addLink("a2", "a3", 1)
-            .addLink("a0", "a2", 5)
-            .addLink("a1", "a3", 6)
-            .addLink("a3", "b0", 1)
-            .build()
-            .domains
-            .get(0);
+    private final DomainInventory inventory = createInventory(List.of(
+            createLink("a0", "a1", 1),
+            createLink("a1", "a2", 1),
+            createLink("a2", "a3", 1),
+            createLink("a0", "a2", 5),
+            createLink("a1", "a3", 6),
+            createLink("a3", "b0", 1)));
 
-    private final InteriorRouter router = domain.router;
-    private final Leg shortest = domain.graph.createLeg(SOURCE, new int[] {0, 2, 4}, Leg.NO_EXIT_PORT);
+    private final InteriorGraph graph = new InteriorGraph(inventory);
+    private final InteriorRouter router = new InteriorRouter(graph);
+    private final Leg shortest = graph.createLeg(SOURCE, new int[] {0, 2, 4}, Leg.NO_EXIT_PORT);
+
+    private static Link createLink(String a, String b, int latencyUs) {
+        return new Link(a + "-" + b, a, b, latencyUs, CAPACITY_KBPS, List.of());
+    }
+
+    private static DomainInventory createInventory(List<Link> links) {
+        List<String> ids = List.of("a0", "a1", "a2", "a3", "b0");
+        Network network = new Network(
+                List.of(new Domain("a", null, null), new Domain("b", null, null)),
+                Lists.transform(ids, id -> new Switch(id, id.substring(0, 1))),
+                links,
+                Lists.transform(ids, id -> new Endpoint(id, id, 0x0a000001 + ids.indexOf(id))));
+        return Inventories.split(network, new Random(1)).domains().get(0);
+    }
 
     private LocalPlacement placePair(int maxLatencyUs, List<Reservation> credits, @Nullable Leg survivor) {
-        return router.placeLocalFlow(
-                createFlow("a0", "a3", maxLatencyUs, Diversity.NODE), SOURCE, DESTINATION, credits, survivor);
+        FlowSpec spec = FlowSpec.newBuilder()
+                .setSource("a0")
+                .setDestination("a3")
+                .setBandwidthKbps(CAPACITY_KBPS)
+                .setMaxLatencyUs(maxLatencyUs)
+                .addDiversity(Diversity.NODE)
+                .build();
+        return router.placeLocalFlow(spec, SOURCE, DESTINATION, credits, survivor);
     }
 
     @Test
@@ -53,13 +79,13 @@ class InteriorRouterTest {
 
     @Test
     void recomputesCachedDistancesWhenCapacityOrTopologyChanges() {
-        InteriorState state = new InteriorState(domain.graph);
-        InteriorPathFinder finder = new InteriorPathFinder(domain.graph, state, router.getLedger());
+        InteriorState state = new InteriorState(graph);
+        InteriorPathFinder finder = new InteriorPathFinder(graph, state, router.getLedger());
         IntSupplier distanceUs = () -> {
             finder.startFlow(1);
             return finder.computeDistancesUs(DESTINATION, true, new int[] {SOURCE})[0];
         };
-        Leg firstLink = domain.graph.createLeg(SOURCE, new int[] {0}, Leg.NO_EXIT_PORT);
+        Leg firstLink = graph.createLeg(SOURCE, new int[] {0}, Leg.NO_EXIT_PORT);
         assertThat(distanceUs.getAsInt()).isEqualTo(3);
 
         router.getLedger().reserve(firstLink, CAPACITY_KBPS);
@@ -129,14 +155,14 @@ class InteriorRouterTest {
     }
 
     private List<Leg> findLegs(LegRequest request) {
-        return router.answerRequest(request, null, null, domain.legs::get).legs();
+        return router.answerRequest(request, null, null, id -> null).legs();
     }
 
     @Test
     void derivesALegIdFromTheContentAndTheKey() {
-        InteriorGraph sameKey = new InteriorGraph(domain.inventory);
+        InteriorGraph sameKey = new InteriorGraph(inventory);
         InteriorGraph otherKey =
-                new InteriorGraph(domain.inventory.toBuilder().setLegIdKey(7).build());
+                new InteriorGraph(inventory.toBuilder().setLegIdKey(7).build());
         int[] links = shortest.getLinks();
 
         assertThat(sameKey.createLeg(SOURCE, links, Leg.NO_EXIT_PORT).getId()).isEqualTo(shortest.getId());

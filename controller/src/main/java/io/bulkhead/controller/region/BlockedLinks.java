@@ -2,7 +2,7 @@ package io.bulkhead.controller.region;
 
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.routing.BoundaryTopology;
-import io.bulkhead.routing.Shortage;
+import io.bulkhead.routing.ShortageWatch;
 import java.util.stream.IntStream;
 
 /** The links of a region that were too full for a request of its parent, which waits for news of them. */
@@ -10,7 +10,7 @@ final class BlockedLinks {
     /** The directed links between the region's children. */
     private final int[] links;
 
-    /** By index in {@link #links}: a bit for each {@link Shortage#getBandwidthClass} that did not fit. */
+    /** By index in {@link #links}: a bit for each {@link ShortageWatch.getBandwidthClass} that did not fit. */
     private final int[] blockedClasses;
 
     /** By the same index: the least residual at which that happened. */
@@ -34,7 +34,7 @@ final class BlockedLinks {
                 blockingResidualsKbps[index] = blockedClasses[index] == 0
                         ? residualKbps
                         : Math.min(residualKbps, blockingResidualsKbps[index]);
-                blockedClasses[index] |= 1 << Shortage.getBandwidthClass(bandwidthKbps);
+                blockedClasses[index] |= 1 << ShortageWatch.getBandwidthClass(bandwidthKbps);
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.allocation.RegionLeg;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.detection.ChildFindings;
 import io.bulkhead.controller.parent.detection.FindingTracker;
@@ -12,7 +13,6 @@ import io.bulkhead.protocol.FlowFinding;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.ImpairedLeg;
 import io.bulkhead.protocol.RouteRecord;
-import io.bulkhead.routing.RegionLeg;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;

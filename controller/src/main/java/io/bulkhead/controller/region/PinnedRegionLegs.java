@@ -1,10 +1,10 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.allocation.RegionLeg;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.replication.StoreContents;
-import io.bulkhead.routing.RegionLeg;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.region;
 
 import com.google.protobuf.ByteString;
+import io.bulkhead.allocation.DomainCosts;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.Quarantines;
 import io.bulkhead.controller.parent.ReportHandler;
@@ -28,7 +29,6 @@ import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.UplinkRecord;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.TokenBucket;
-import io.bulkhead.routing.DomainCosts;
 import io.bulkhead.routing.InvalidClaimException;
 import java.util.function.ObjDoubleConsumer;
 import org.slf4j.Logger;

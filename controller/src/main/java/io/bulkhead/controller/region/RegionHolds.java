@@ -1,11 +1,11 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.allocation.RegionLeg;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.LegAnswer;
-import io.bulkhead.routing.RegionLeg;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

@@ -1,11 +1,11 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.allocation.RegionLeg;
 import io.bulkhead.controller.parent.operations.PathPart;
 import io.bulkhead.protocol.HeldLeg;
 import io.bulkhead.protocol.LegQuery;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
-import io.bulkhead.routing.RegionLeg;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

@@ -1,6 +1,11 @@
 package io.bulkhead.controller.region;
 
 import com.google.common.collect.Lists;
+import io.bulkhead.allocation.Cut;
+import io.bulkhead.allocation.RegionNegotiation;
+import io.bulkhead.allocation.RegionRequest;
+import io.bulkhead.allocation.Step;
+import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ReserveRounds;
@@ -15,12 +20,7 @@ import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveReply;
-import io.bulkhead.routing.Cut;
-import io.bulkhead.routing.RegionNegotiation;
-import io.bulkhead.routing.RegionRequest;
 import io.bulkhead.routing.RepairRanks;
-import io.bulkhead.routing.Step;
-import io.bulkhead.routing.TopologyView;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

@@ -2,7 +2,7 @@ package io.bulkhead.controller.domain.allocation;
 
 import io.bulkhead.controller.domain.ingress.IngressFlow;
 import io.bulkhead.routing.RepairRanks;
-import io.bulkhead.routing.Shortage;
+import io.bulkhead.routing.ShortageWatch;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,8 +52,9 @@ public final class RoutingQueue {
         capacityLimitedFlows.remove(flow);
         yieldingFlows.values().forEach(flows -> flows.remove(flow));
         if (flow.needsLocalRouting()) {
-            int bandwidthClass =
-                    isRepair(flow) ? Shortage.getBandwidthClass(flow.getSpec().getBandwidthKbps()) : 0;
+            int bandwidthClass = isRepair(flow)
+                    ? ShortageWatch.getBandwidthClass(flow.getSpec().getBandwidthKbps())
+                    : 0;
             flow.queueIndex =
                     computeRank(flow) * BANDWIDTH_CLASS_COUNT + Math.min(bandwidthClass, BANDWIDTH_CLASS_COUNT - 1);
             queues.get(flow.queueIndex).add(flow);

@@ -1,5 +1,8 @@
 package io.bulkhead.controller.parent.child;
 
+import io.bulkhead.allocation.DomainCosts;
+import io.bulkhead.allocation.OutsideCosts;
+import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.network.Contracts;
 import io.bulkhead.protocol.CostAdvertisement;
@@ -7,10 +10,7 @@ import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.BoundaryTopology;
-import io.bulkhead.routing.DomainCosts;
 import io.bulkhead.routing.InvalidClaimException;
-import io.bulkhead.routing.OutsideCosts;
-import io.bulkhead.routing.TopologyView;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.bulkhead.controller.parent.child;
 
+import io.bulkhead.allocation.RefusalProof;
 import io.bulkhead.routing.BoundaryTopology;
-import io.bulkhead.routing.RefusalProof;
-import io.bulkhead.routing.Shortage;
+import io.bulkhead.routing.ShortageWatch;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 
@@ -20,7 +20,7 @@ public final class NetworkChanges {
 
     private final long[] elementVersions;
 
-    /** By domain and {@link Shortage#getBandwidthClass}. */
+    /** By domain and {@link ShortageWatch.getBandwidthClass}. */
     private final long[][] capacityVersions;
 
     NetworkChanges(BoundaryTopology topology) {

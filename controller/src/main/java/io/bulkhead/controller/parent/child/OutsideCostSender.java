@@ -1,9 +1,9 @@
 package io.bulkhead.controller.parent.child;
 
+import io.bulkhead.allocation.OutsideCosts;
+import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.CostAdvertisement;
-import io.bulkhead.routing.OutsideCosts;
-import io.bulkhead.routing.TopologyView;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 

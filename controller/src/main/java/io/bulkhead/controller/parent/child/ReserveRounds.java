@@ -1,9 +1,9 @@
 package io.bulkhead.controller.parent.child;
 
+import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveReply;
-import io.bulkhead.routing.Step;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

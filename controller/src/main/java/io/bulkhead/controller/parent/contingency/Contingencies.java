@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.contingency;
 
+import io.bulkhead.allocation.DomainCosts;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
@@ -9,7 +10,6 @@ import io.bulkhead.protocol.Overcommitment;
 import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.replication.StoreContents;
-import io.bulkhead.routing.DomainCosts;
 import io.bulkhead.routing.InvalidClaimException;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent.contingency;
 
+import io.bulkhead.allocation.DomainCosts;
+import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
@@ -13,8 +15,6 @@ import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.Risk;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
-import io.bulkhead.routing.DomainCosts;
-import io.bulkhead.routing.TopologyView;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.contingency;
 
+import io.bulkhead.allocation.RelatedPaths;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
@@ -13,7 +14,6 @@ import io.bulkhead.model.QueueClasses;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.Risk;
-import io.bulkhead.routing.RelatedPaths;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

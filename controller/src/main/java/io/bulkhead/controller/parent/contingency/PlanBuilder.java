@@ -1,5 +1,8 @@
 package io.bulkhead.controller.parent.contingency;
 
+import io.bulkhead.allocation.Negotiation;
+import io.bulkhead.allocation.RelatedPaths;
+import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
@@ -15,9 +18,6 @@ import io.bulkhead.controller.parent.update.PlannedCommits;
 import io.bulkhead.controller.parent.update.RouteVerifier;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.PathRecord;
-import io.bulkhead.routing.Negotiation;
-import io.bulkhead.routing.RelatedPaths;
-import io.bulkhead.routing.Step;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;

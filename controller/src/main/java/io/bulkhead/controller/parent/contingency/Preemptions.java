@@ -1,8 +1,8 @@
 package io.bulkhead.controller.parent.contingency;
 
+import io.bulkhead.allocation.Shortage;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.protocol.PathRecord;
-import io.bulkhead.routing.Shortage;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;

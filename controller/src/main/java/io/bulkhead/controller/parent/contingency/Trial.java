@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.contingency;
 
+import io.bulkhead.allocation.DomainCosts;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
@@ -7,7 +8,6 @@ import io.bulkhead.controller.parent.update.PlannedCommits;
 import io.bulkhead.protocol.CutAssessment;
 import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.Risk;
-import io.bulkhead.routing.DomainCosts;
 import io.bulkhead.routing.InvalidClaimException;
 import java.util.BitSet;
 import java.util.function.Consumer;

@@ -1,5 +1,9 @@
 package io.bulkhead.controller.parent.operations;
 
+import io.bulkhead.allocation.Negotiation;
+import io.bulkhead.allocation.RelatedPaths;
+import io.bulkhead.allocation.RelatedPaths.GroupPath;
+import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.DiversityGroup;
 import io.bulkhead.controller.parent.state.Flow;
@@ -13,10 +17,6 @@ import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Placement;
 import io.bulkhead.routing.BoundaryTopology;
-import io.bulkhead.routing.Negotiation;
-import io.bulkhead.routing.RelatedPaths;
-import io.bulkhead.routing.RelatedPaths.GroupPath;
-import io.bulkhead.routing.Step;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.operations;
 
+import io.bulkhead.allocation.RegionLeg;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.state.Flow;
@@ -17,7 +18,6 @@ import io.bulkhead.protocol.Footprint;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.protocol.Scope;
 import io.bulkhead.routing.BoundaryTopology;
-import io.bulkhead.routing.RegionLeg;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;

@@ -1,7 +1,7 @@
 package io.bulkhead.controller.parent.state;
 
+import io.bulkhead.allocation.RelatedPaths.GroupPath;
 import io.bulkhead.model.FlowSpecs;
-import io.bulkhead.routing.RelatedPaths.GroupPath;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.bulkhead.controller.parent.state;
 
+import io.bulkhead.allocation.RelatedPaths;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
-import io.bulkhead.routing.RelatedPaths;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

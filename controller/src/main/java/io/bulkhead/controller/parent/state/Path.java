@@ -2,10 +2,10 @@ package io.bulkhead.controller.parent.state;
 
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.UnsignedInts;
+import io.bulkhead.allocation.RegionLeg;
 import io.bulkhead.model.QueueModel;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
-import io.bulkhead.routing.RegionLeg;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

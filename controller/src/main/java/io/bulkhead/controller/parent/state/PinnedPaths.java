@@ -1,7 +1,7 @@
 package io.bulkhead.controller.parent.state;
 
+import io.bulkhead.allocation.RelatedPaths;
 import io.bulkhead.protocol.PathRecord;
-import io.bulkhead.routing.RelatedPaths;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HashSet;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.allocation.Negotiation;
+import io.bulkhead.allocation.Step;
+import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.controller.parent.child.Round;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
-import io.bulkhead.routing.Negotiation;
-import io.bulkhead.routing.Step;
-import io.bulkhead.routing.TopologyView;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.allocation.Negotiation.Crossing;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
-import io.bulkhead.routing.Negotiation.Crossing;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.RoundBatch;
 import io.bulkhead.controller.parent.child.Session;
@@ -10,7 +11,6 @@ import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PathRecord;
-import io.bulkhead.routing.Step;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.allocation.DomainCosts;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
@@ -9,7 +10,6 @@ import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
-import io.bulkhead.routing.DomainCosts;
 import java.util.Comparator;
 
 /**

@@ -1,5 +1,9 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.allocation.Negotiation;
+import io.bulkhead.allocation.Shortage;
+import io.bulkhead.allocation.Step;
+import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Flow;
@@ -11,10 +15,6 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.PathRecord;
-import io.bulkhead.routing.Negotiation;
-import io.bulkhead.routing.Shortage;
-import io.bulkhead.routing.Step;
-import io.bulkhead.routing.TopologyView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

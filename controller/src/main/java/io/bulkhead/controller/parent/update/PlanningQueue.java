@@ -5,7 +5,7 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
-import io.bulkhead.routing.Shortage;
+import io.bulkhead.routing.ShortageWatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -89,7 +89,7 @@ final class PlanningQueue {
             return FIRST_RETRY_INDEX;
         }
         int bandwidthClass = flow.getCause() == ChangeCause.PATH_FAILURE
-                ? Shortage.getBandwidthClass(flow.getSpec().getBandwidthKbps())
+                ? ShortageWatch.getBandwidthClass(flow.getSpec().getBandwidthKbps())
                 : 0;
         return getUrgency(flow).ordinal() * QUEUES_PER_URGENCY
                 + (FlowSpecs.MAX_PRIORITY - flow.getPriority()) * BANDWIDTH_CLASS_COUNT

@@ -1,5 +1,8 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.allocation.Negotiation;
+import io.bulkhead.allocation.Shortage;
+import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.state.Flow;
@@ -10,9 +13,6 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChangeCause;
-import io.bulkhead.routing.Negotiation;
-import io.bulkhead.routing.Shortage;
-import io.bulkhead.routing.Step;
 
 /** Decides when an update has failed, what its client is told, and when the flow is tried again. */
 final class Refusals {

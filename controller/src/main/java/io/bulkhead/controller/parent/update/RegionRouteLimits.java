@@ -3,6 +3,8 @@ package io.bulkhead.controller.parent.update;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.bulkhead.allocation.Shortage;
+import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Route;
@@ -12,8 +14,6 @@ import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.PathRecord;
-import io.bulkhead.routing.Shortage;
-import io.bulkhead.routing.Step;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 

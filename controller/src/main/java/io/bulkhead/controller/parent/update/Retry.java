@@ -1,9 +1,9 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.allocation.RefusalProof;
+import io.bulkhead.allocation.Shortage;
 import io.bulkhead.controller.parent.child.NetworkChanges;
 import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.routing.RefusalProof;
-import io.bulkhead.routing.Shortage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,15 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.allocation.Cut;
+import io.bulkhead.allocation.RefusalProof;
+import io.bulkhead.allocation.Shortage;
 import io.bulkhead.controller.parent.child.NetworkChanges;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.Retry.VersionedProof;
 import io.bulkhead.replication.TokenBucket;
-import io.bulkhead.routing.Cut;
-import io.bulkhead.routing.RefusalProof;
-import io.bulkhead.routing.Shortage;
+import io.bulkhead.routing.ShortageWatch;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -96,7 +97,7 @@ final class RetryCauses {
     private int findChange(Retry retry, Shortage shortage) {
         int cause = changes.findChangedElement(getDependencies(retry.flow), retry.seenVersion, this::hasBudget);
         if (cause == NONE) {
-            int bandwidthClass = Shortage.getBandwidthClass(
+            int bandwidthClass = ShortageWatch.getBandwidthClass(
                     Integer.toUnsignedLong(retry.flow.getSpec().getBandwidthKbps()));
             cause = shortage.findDomain(
                     domain -> changes.isUnblocked(domain, bandwidthClass, retry.seenVersion) && hasBudget(domain));

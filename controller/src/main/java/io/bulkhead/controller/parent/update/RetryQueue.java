@@ -2,6 +2,8 @@ package io.bulkhead.controller.parent.update;
 
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Longs;
+import io.bulkhead.allocation.RefusalProof;
+import io.bulkhead.allocation.Shortage;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
@@ -13,8 +15,6 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChangeCause;
-import io.bulkhead.routing.RefusalProof;
-import io.bulkhead.routing.Shortage;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.math.RoundingMode;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.allocation.Negotiation.Crossing;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.routing.BoundaryTopology;
-import io.bulkhead.routing.Negotiation.Crossing;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

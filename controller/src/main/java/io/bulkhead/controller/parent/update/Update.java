@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.update;
 
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Ints;
+import io.bulkhead.allocation.Shortage;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.NetworkChanges;
 import io.bulkhead.controller.parent.child.ParentContext;
@@ -14,7 +15,6 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.routing.RepairRanks;
-import io.bulkhead.routing.Shortage;
 import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.List;

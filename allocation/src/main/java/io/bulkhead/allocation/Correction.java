@@ -1,0 +1,83 @@
+package io.bulkhead.allocation;
+
+import com.google.common.primitives.Ints;
+import io.bulkhead.routing.Latency;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a domain has said about one flow's legs: if the two paths avoid the assumed SRLGs, their legs in the domain
+ * satisfy at least one alternative. It can only raise the latency of legs in that domain, so a false correction has no
+ * effect on paths that avoid the domain.
+ *
+ * @param alternatives never empty
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record Correction(int domain, int[] firstAssumedSrlgs, int[] secondAssumedSrlgs, List<Alternative> alternatives) {
+    /** Returns the same statement with the paths exchanged, which is equally true. */
+    Correction swapSides() {
+        return new Correction(
+                domain,
+                secondAssumedSrlgs,
+                firstAssumedSrlgs,
+                alternatives.stream()
+                        .map(alternative -> new Alternative(alternative.secondBoundsUs, alternative.firstBoundsUs))
+                        .toList());
+    }
+
+    /** Returns the weaker statement that keeps only the unreachable legs. */
+    Correction omitLatencies() {
+        return new Correction(
+                domain,
+                firstAssumedSrlgs,
+                secondAssumedSrlgs,
+                alternatives.stream()
+                        .map(alternative -> new Alternative(
+                                omitLatencies(alternative.firstBoundsUs), omitLatencies(alternative.secondBoundsUs)))
+                        .toList());
+    }
+
+    private static int @Nullable [] omitLatencies(int @Nullable [] boundsUs) {
+        if (boundsUs == null) {
+            return null;
+        }
+        int[] cutUs = new int[boundsUs.length];
+        for (int cell = 0; cell < cutUs.length; cell++) {
+            cutUs[cell] = boundsUs[cell] == Latency.UNREACHABLE ? Latency.UNREACHABLE : 0;
+        }
+        return cutUs;
+    }
+
+    boolean assumesSrlg(int srlg) {
+        return Ints.contains(firstAssumedSrlgs, srlg) || Ints.contains(secondAssumedSrlgs, srlg);
+    }
+
+    boolean isUnconditional() {
+        return alternatives.size() == 1 && firstAssumedSrlgs.length == 0 && secondAssumedSrlgs.length == 0;
+    }
+
+    /** Returns whether every alternative raises the latency of a leg. {@code second} is null for a single path. */
+    boolean contradictsPaths(AbstractPath first, @Nullable AbstractPath second) {
+        for (Alternative alternative : alternatives) {
+            if (!raisesPath(alternative.firstBoundsUs, first)
+                    && (second == null || !raisesPath(alternative.secondBoundsUs, second))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether one of this correction's matrices is above the latency of a leg of {@code path}. */
+    boolean raisesPath(int @Nullable [] boundsUs, AbstractPath path) {
+        for (int leg = 0; boundsUs != null && leg < path.getLegCount(); leg++) {
+            if (path.getDomain(leg) == domain && boundsUs[path.getCell(leg)] > path.legLatenciesUs[leg]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Lower bounds for each path, in the layout of {@link Demand#getCell}; null for none. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Alternative(int @Nullable [] firstBoundsUs, int @Nullable [] secondBoundsUs) {}
+}

@@ -1,0 +1,297 @@
+package io.bulkhead.allocation;
+
+import static io.bulkhead.routing.InvalidClaimException.MALFORMED;
+
+import com.google.common.primitives.Ints;
+import io.bulkhead.allocation.Correction.Alternative;
+import io.bulkhead.protocol.CostAlternative;
+import io.bulkhead.protocol.CostCorrection;
+import io.bulkhead.protocol.CostRow;
+import io.bulkhead.protocol.HeldLeg;
+import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.SideRequest;
+import io.bulkhead.routing.IntSets;
+import io.bulkhead.routing.InvalidClaimException;
+import io.bulkhead.routing.Latency;
+import io.bulkhead.routing.PortContract;
+import io.bulkhead.routing.Terminal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One domain's part of a candidate: the legs that it needs, the request for them, and what the domain holds. */
+final class DomainPlan {
+    /** Bounds the work that one answer can cause. */
+    final int domain;
+
+    /** The candidate's paths that visit the domain, in the order of the request. */
+    final List<Side> sides = new ArrayList<>(2);
+
+    private final Demand demand;
+    private @Nullable LegRequest request;
+    private @Nullable LegAnswer answer;
+    private boolean held;
+    private boolean hasRaisedLeg;
+
+    DomainPlan(Demand demand, int domain) {
+        this.demand = demand;
+        this.domain = domain;
+    }
+
+    boolean isHeld() {
+        return held;
+    }
+
+    /** Returns whether a request was made and not answered. */
+    boolean lacksAnswer() {
+        return request != null && answer == null;
+    }
+
+    boolean hasAnswer() {
+        return answer != null;
+    }
+
+    void setAnswer(LegAnswer received) {
+        if (request != null) {
+            answer = received;
+        }
+    }
+
+    boolean isWithinTargets() {
+        for (Side side : sides) {
+            if (side.getHeldLatencyUs() > side.targetUs) {
+                return false;
+            }
+        }
+        return held;
+    }
+
+    /** Takes over what the domain holds for {@code previous}, if that satisfies this plan. */
+    void adoptHold(DomainPlan previous) {
+        if (!previous.held || previous.sides.size() != sides.size()) {
+            return;
+        }
+        for (int shift = 0; shift < sides.size() && !held; shift++) {
+            held = true;
+            for (int index = 0; index < sides.size(); index++) {
+                Side previousSide = previous.sides.get((index + shift) % sides.size());
+                held &= sides.get(index).canAdopt(previousSide);
+                sides.get(index).heldLegs = previousSide.heldLegs;
+            }
+        }
+    }
+
+    void discardHold() {
+        held = false;
+    }
+
+    /** Completes {@code builder} with the sides. */
+    LegRequest createRequest(LegRequest.Builder builder) {
+        for (Side side : sides) {
+            SideRequest.Builder message =
+                    SideRequest.newBuilder().setTargetUs(side.targetUs).setLimitUs(side.limitUs);
+            for (int leg : side.legs) {
+                message.addTerminals(side.path.getEntryTerminal(leg)).addTerminals(side.path.getExitTerminal(leg));
+            }
+            for (int srlg : side.avoidedSrlgs) {
+                message.addAvoidedSrlgs(srlg);
+            }
+            builder.addSides(message);
+        }
+        request = builder.build();
+        return request;
+    }
+
+    /** Validates the legs of the answer and records them as held. */
+    void readLegs() throws InvalidClaimException {
+        LegAnswer received = Objects.requireNonNull(answer);
+        if (received.getLegsCount() == 0) {
+            return;
+        }
+        int legCount = 0;
+        for (Side side : sides) {
+            legCount += side.legs.length;
+        }
+        DomainCosts.checkSize("legs", received.getLegsCount(), legCount);
+        int position = 0;
+        for (Side side : sides) {
+            side.heldLegs = received.getLegsList().subList(position, position + side.legs.length);
+            position += side.legs.length;
+            for (int index = 0; index < side.legs.length; index++) {
+                checkLeg(side, side.legs[index], side.heldLegs.get(index));
+            }
+        }
+        held = true;
+        for (int sideIndex = 0; sideIndex < sides.size() && held; sideIndex++) {
+            applyContract(sideIndex);
+        }
+    }
+
+    /** Raises each transit leg to its latency floor, and turns one above its bandwidth ceiling into a rejection. */
+    private void applyContract(int sideIndex) {
+        Side side = sides.get(sideIndex);
+        PortContract contract = demand.topology().getContract(domain);
+        for (int index = 0; index < side.legs.length; index++) {
+            int leg = side.legs[index];
+            if (leg == 0 || leg == side.path.links.length) {
+                continue;
+            }
+            int entryIndex = side.path.getEntryIndex(leg);
+            int exitIndex = side.path.getExitIndex(leg);
+            if (!contract.permitsBandwidth(entryIndex, exitIndex, demand.spec().getBandwidthKbps())) {
+                held = false;
+                answer = createCeilingRejection(sideIndex, leg);
+                return;
+            }
+            HeldLeg heldLeg = side.heldLegs.get(index);
+            int floorUs = contract.getFloorUs(entryIndex, exitIndex);
+            if (Latency.clampLatency(heldLeg.getLatencyUs()) < floorUs) {
+                side.heldLegs = new ArrayList<>(side.heldLegs);
+                side.heldLegs.set(
+                        index, heldLeg.toBuilder().setLatencyUs(floorUs).build());
+                hasRaisedLeg = true;
+            }
+        }
+    }
+
+    /** Returns what the domain would have answered with the interior of its contract. */
+    private LegAnswer createCeilingRejection(int sideIndex, int leg) {
+        AbstractPath path = sides.get(sideIndex).path;
+        PortContract contract = demand.topology().getContract(domain);
+        CostCorrection.Builder correction = CostCorrection.newBuilder().setCapacityLimited(true);
+        CostRow.Builder row = correction
+                .addAlternativesBuilder()
+                .addRowsBuilder()
+                .setSide(sideIndex)
+                .setTerminal(path.getEntryTerminal(leg));
+        int[] exits = demand.topology().exits[domain];
+        for (int exitIndex = 0; exitIndex < exits.length; exitIndex++) {
+            boolean isPermitted = contract.permitsBandwidth(
+                    path.getEntryIndex(leg), exitIndex, demand.spec().getBandwidthKbps());
+            correction.addTerminals(Terminal.ofPort(exits[exitIndex] >> 1));
+            row.addLatenciesUs(isPermitted ? 0 : Latency.UNREACHABLE);
+        }
+        return LegAnswer.newBuilder().setCorrection(correction).build();
+    }
+
+    private void checkLeg(Side side, int leg, HeldLeg heldLeg) throws InvalidClaimException {
+        if (heldLeg.getId() == 0 || (demand.spec().getBidirectional() && heldLeg.getReverseId() == 0)) {
+            throw new InvalidClaimException(MALFORMED, "leg ID is 0");
+        }
+        if (leg > 0 && leg < side.path.links.length) {
+            int latencyUs = Latency.clampLatency(heldLeg.getLatencyUs());
+            demand.topology()
+                    .checkLatency(domain, side.path.getEntryIndex(leg), side.path.getExitIndex(leg), latencyUs);
+        }
+        int maxSrlgCount = demand.topology().getSrlgCount();
+        if (heldLeg.getSharedSrlgsCount() > maxSrlgCount) {
+            throw new InvalidClaimException(
+                    MALFORMED,
+                    "shared_srlgs has " + heldLeg.getSharedSrlgsCount() + " values, at most " + maxSrlgCount
+                            + " allowed");
+        }
+        for (int index = 0; index < heldLeg.getSharedSrlgsCount(); index++) {
+            int srlg = heldLeg.getSharedSrlgs(index);
+            if (!demand.topology().hasSrlg(srlg) || Ints.contains(side.avoidedSrlgs, srlg)) {
+                throw new InvalidClaimException(
+                        MALFORMED,
+                        "shared SRLG " + Integer.toUnsignedString(srlg) + " is unknown or was to be avoided");
+            }
+        }
+    }
+
+    /** Adds the correction of an answer that is not within the targets, so that the next search differs. */
+    void addFindings(Findings findings) throws InvalidClaimException {
+        LegAnswer received = Objects.requireNonNull(answer);
+        if (!received.hasCorrection() && hasRaisedLeg) {
+            // The domain may be honest, and its contract out of date. An empty alternative excludes only these legs.
+            received = LegAnswer.newBuilder()
+                    .setCorrection(CostCorrection.newBuilder().addAlternatives(CostAlternative.getDefaultInstance()))
+                    .build();
+        } else if (!received.hasCorrection()) {
+            throw new InvalidClaimException(MALFORMED, "an answer above target_us has no correction");
+        }
+        Correction correction =
+                findings.addCorrection(demand, domain, Objects.requireNonNull(request), received.getCorrection());
+        if (!correction.contradictsPaths(sides.get(0).path, sides.size() == 2 ? sides.get(1).path : null)) {
+            findings.proposeExclusion(excludeLegs(correction));
+        } else {
+            findings.markCandidateCorrected();
+        }
+    }
+
+    /** Returns the statement that these legs are not all used together. */
+    private Correction excludeLegs(Correction correction) {
+        List<Alternative> alternatives = new ArrayList<>();
+        for (int index = 0; index < sides.size(); index++) {
+            for (int leg : sides.get(index).legs) {
+                int[] boundsUs = demand.createMatrix(domain);
+                boundsUs[sides.get(index).path.getCell(leg)] = Latency.UNREACHABLE;
+                alternatives.add(index == 0 ? new Alternative(boundsUs, null) : new Alternative(null, boundsUs));
+            }
+        }
+        return new Correction(domain, correction.firstAssumedSrlgs(), correction.secondAssumedSrlgs(), alternatives);
+    }
+
+    /** The legs of one path in the domain. */
+    static final class Side {
+        final int pathIndex;
+        final AbstractPath path;
+
+        /** Indexes in {@code path}. */
+        final int[] legs;
+
+        final int[] avoidedSrlgs;
+        final int targetUs;
+        final int limitUs;
+
+        /** Parallel to {@code legs}; meaningful only if the plan is held. */
+        List<HeldLeg> heldLegs = List.of();
+
+        Side(int pathIndex, AbstractPath path, int[] legs, int[] avoidedSrlgs, int targetUs, int limitUs) {
+            this.pathIndex = pathIndex;
+            this.path = path;
+            this.legs = legs;
+            this.avoidedSrlgs = avoidedSrlgs;
+            this.targetUs = targetUs;
+            this.limitUs = limitUs;
+        }
+
+        int getHeldLatencyUs() {
+            int latencyUs = 0;
+            for (HeldLeg leg : heldLegs) {
+                latencyUs = Latency.add(latencyUs, Latency.clampLatency(leg.getLatencyUs()));
+            }
+            return latencyUs;
+        }
+
+        int[] getHeldSrlgs() {
+            int[] srlgs = IntSets.EMPTY;
+            for (HeldLeg leg : heldLegs) {
+                for (int index = 0; index < leg.getSharedSrlgsCount(); index++) {
+                    srlgs = IntSets.add(srlgs, leg.getSharedSrlgs(index));
+                }
+            }
+            return srlgs;
+        }
+
+        private boolean canAdopt(Side previous) {
+            if (previous.legs.length != legs.length || previous.getHeldLatencyUs() > targetUs) {
+                return false;
+            }
+            for (int index = 0; index < legs.length; index++) {
+                if (previous.path.getCell(previous.legs[index]) != path.getCell(legs[index])) {
+                    return false;
+                }
+            }
+            for (int srlg : previous.getHeldSrlgs()) {
+                if (Ints.contains(avoidedSrlgs, srlg)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+}

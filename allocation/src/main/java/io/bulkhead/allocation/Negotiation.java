@@ -1,0 +1,158 @@
+package io.bulkhead.allocation;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.PathRecord;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parent's search for one flow's paths, in rounds of requests to domains. It may move between threads, but only one
+ * may use it at a time.
+ */
+public final class Negotiation {
+    /** The way through {@code domain} from one directed link to another. {@link #ENDPOINT} stands for an end of the flow. */
+    public record Crossing(int domain, int entryLink, int exitLink) {
+        public static final int ENDPOINT = -1;
+    }
+
+    /**
+     * The caller must not change the arguments afterwards.
+     *
+     * @param heldPaths the flow's present reservations, the survivor included, whose bandwidth the new paths may use
+     * @param survivor a compliant path that is kept if it has a partner; ignored when one path is sought
+     * @param singlePath seek one path, whatever the flow's diversity
+     * @param avoidedDomains by domain number: domains that may carry no transit leg
+     * @param avoidedLinks by boundary link number
+     * @param keepsReservations see {@link LegRequest#getKeepsReservations}
+     */
+    public record Options(
+            List<PathRecord> heldPaths,
+            @Nullable PathRecord survivor,
+            boolean singlePath,
+            BitSet avoidedDomains,
+            BitSet avoidedLinks,
+            List<Crossing> avoidedCrossings,
+            boolean keepsReservations) {
+        public Options(
+                List<PathRecord> heldPaths,
+                @Nullable PathRecord survivor,
+                boolean singlePath,
+                BitSet avoidedDomains,
+                BitSet avoidedLinks) {
+            this(heldPaths, survivor, singlePath, avoidedDomains, avoidedLinks, List.of(), false);
+        }
+
+        boolean avoidsSameElements(Options other) {
+            return avoidedDomains.equals(other.avoidedDomains)
+                    && avoidedLinks.equals(other.avoidedLinks)
+                    && avoidedCrossings.equals(other.avoidedCrossings);
+        }
+    }
+
+    private final FlowSpec spec;
+    private final Options options;
+    private final RelatedPaths related;
+    private Shortage earlier = Shortage.NONE;
+    private boolean needsProof;
+    private @Nullable Planner trialPlanner;
+    private @Nullable TopologyView outsideView;
+    private @Nullable Planner planner;
+
+    /** The flow's endpoints must be in the inventory. */
+    public Negotiation(FlowSpec spec, Options options) {
+        this(spec, options, RelatedPaths.NONE);
+    }
+
+    public Negotiation(FlowSpec spec, Options options, RelatedPaths related) {
+        this.spec = spec;
+        this.options = options;
+        this.related = related;
+    }
+
+    /**
+     * Before the first {@code advance}, has the negotiation begin with the requests that led to an earlier refusal of the
+     * flow. Only in the same topology, and without a survivor or holds.
+     */
+    public void replayRefusal(Shortage shortage) {
+        earlier = shortage;
+    }
+
+    /** Before the first {@code advance}, takes over the corrections of {@code trial}, which has just agreed without a survivor. */
+    public void adoptTrial(Negotiation trial) {
+        trialPlanner = trial.planner;
+    }
+
+    /** Before the first {@code advance}, asks for a {@link RefusalProof} with a refusal, which costs a few more searches. */
+    public void requestProof() {
+        needsProof = true;
+    }
+
+    /** Before the first {@code advance}, permits {@link Step.Escalated}. {@code view} is from {@link TopologyView#withOutsideCosts}. */
+    public void permitEscalation(TopologyView view) {
+        outsideView = view;
+    }
+
+    /** Stores an untrusted answer to a request of the last {@link Step.Ask}. Any other answer is ignored. */
+    public void addAnswer(int domain, LegAnswer answer) {
+        if (planner != null) {
+            planner.addAnswer(domain, answer);
+        }
+    }
+
+    /** {@code residualKbps} is by directed boundary link. The links of the last Ask count as held if it was answered. */
+    public Step advance(TopologyView view, long[] residualKbps) {
+        return getPlanner(view).advance(view, residualKbps, false);
+    }
+
+    /** As {@link #advance}, but returns {@link Step.Deferred} in place of a long search. {@code residualKbps} must not change afterwards. */
+    public Step advanceBriefly(TopologyView view, long[] residualKbps) {
+        return getPlanner(view).advance(view, residualKbps, true);
+    }
+
+    /** Returns the number of searches and branches in the latest advance, which is a deterministic measure of its CPU time. */
+    public int getLastNodeCount() {
+        return planner == null ? 0 : planner.getLastNodeCount();
+    }
+
+    /**
+     * Says that the links of the last Ask no longer fitted. Every link that is full in {@code residualKbps} then stays
+     * full for this negotiation: in a storm, thousands of flows would otherwise lose the race for each released hold.
+     */
+    public void recordContention(long[] residualKbps) {
+        Objects.requireNonNull(planner).recordContention(residualKbps);
+    }
+
+    /**
+     * After a refusal, raises the limits on rounds and on each domain's failures, or returns false if it has done so
+     * before. The caller may then advance again, if nothing urgent waits: one domain can use up all the rounds.
+     */
+    public boolean extendLimits() {
+        return planner != null && planner.extendLimits();
+    }
+
+    /** Returns whether each path within the bound of {@code spec} crosses {@code domain}, by the advertised costs and the boundary links' capacity. */
+    public static boolean needsTransit(TopologyView view, FlowSpec spec, IntPredicate hasCapacity, int domain) {
+        BitSet avoidedDomains = new BitSet();
+        avoidedDomains.set(domain);
+        Options options = new Options(List.of(), null, true, avoidedDomains, new BitSet(0));
+        return new CandidateSearch(Demand.resolveSpec(view.topology, spec), options, RelatedPaths.NONE, new Findings())
+                        .findCandidate(view, hasCapacity)
+                == null;
+    }
+
+    private Planner getPlanner(TopologyView view) {
+        if (planner == null) {
+            planner = new Planner(
+                    Demand.resolveSpec(view.topology, spec), options, related, earlier, needsProof, outsideView);
+            if (trialPlanner != null) {
+                planner.adoptTrial(trialPlanner);
+            }
+        }
+        return planner;
+    }
+}

@@ -1,0 +1,348 @@
+package io.bulkhead.allocation;
+
+import io.bulkhead.allocation.Findings.SrlgConflict;
+import io.bulkhead.allocation.Negotiation.Options;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.IntSets;
+import io.bulkhead.routing.InvalidClaimException;
+import io.bulkhead.routing.Latency;
+import io.bulkhead.routing.Refusals;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The rounds of a {@link Negotiation}: read the answers, search again with what they showed, and ask. */
+final class Planner {
+    static final int MAX_ROUND_COUNT = 40;
+
+    /**
+     * Advertised costs cannot show the detours by which two paths avoid each other in an end domain. If these exceed
+     * this share of the pair's latency, one more round may choose better ports. See journal/abstraction.md.
+     */
+    static final int TOLERANCE_PERCENT = 5;
+
+    /** Partners are sought in a reroute storm, where a round costs the most.  */
+    private static final int PARTNER_TOLERANCE_PERCENT = 20;
+
+    /** With a third tier, the ports of the second round are often worse than those of the first. See journal/regions.md. */
+    private static final int REGION_IMPROVEMENT_ROUND_COUNT = 3;
+
+    /** A region escalates a flow if leaving it saves this share of the new paths' latency. See journal/regions.md. */
+    private static final int ESCALATION_PERCENT = 5;
+
+    private final Demand demand;
+    private final Options options;
+    private final RequestFactory requests;
+    private final CandidateSearch search;
+    private final Findings findings = new Findings();
+
+    /** The directed boundary links that the latest complete search skipped for their capacity. */
+    private final BitSet fullLinks = new BitSet(0);
+
+    /** The directed boundary links that count as full, whatever their residual. */
+    private final BitSet contestedLinks = new BitSet(0);
+
+    private final Shortage earlier;
+    private final @Nullable TopologyView outsideView;
+
+    private @Nullable Replay replay;
+    private @Nullable Findings trialFindings;
+    private final @Nullable PathRecord initialSurvivor;
+    private @Nullable PathRecord survivor;
+    private @Nullable Candidate candidate;
+    private int maxRoundCount = MAX_ROUND_COUNT;
+    private int askCount;
+    private int answeredCount;
+    private boolean isCandidateCompliant;
+    private int earlierNodeCount;
+
+    /** The candidate of the last round, if all its requests were answered. */
+    private @Nullable Candidate answered;
+
+    Planner(
+            Demand demand,
+            Options options,
+            RelatedPaths related,
+            Shortage earlier,
+            boolean needsProof,
+            @Nullable TopologyView outsideView) {
+        findings.needsConditions = needsProof;
+        this.outsideView = outsideView;
+        this.demand = demand;
+        this.options = options;
+        requests = new RequestFactory(demand, options.heldPaths(), related, options.keepsReservations());
+        search = new CandidateSearch(demand, options, related, findings);
+        survivor = search.needsPair() ? options.survivor() : null;
+        initialSurvivor = survivor;
+        boolean isRetry = earlier.appliesTo(requests, search.needsPair());
+        this.earlier = isRetry ? earlier : Shortage.NONE;
+        replay = isRetry && earlier.correctedRequests != null ? new Replay(demand, earlier.correctedRequests) : null;
+    }
+
+    /** The trial's corrections are about two new paths, so they apply only once there is no survivor. */
+    void adoptTrial(Planner trial) {
+        if (trial.initialSurvivor == null
+                && trial.requests.equals(requests)
+                && trial.search.needsPair() == search.needsPair()
+                && !trial.findings.isInconclusive()) {
+            trialFindings = trial.findings;
+            addTrialFindings();
+        }
+    }
+
+    private void addTrialFindings() {
+        if (trialFindings != null && survivor == null) {
+            findings.addAnswers(trialFindings);
+            trialFindings = null;
+        }
+    }
+
+    void addAnswer(int domain, LegAnswer answer) {
+        if (replay != null) {
+            replay.addAnswer(domain, answer);
+        }
+        DomainPlan plan = candidate == null ? null : candidate.findPlan(domain);
+        if (plan != null) {
+            plan.setAnswer(answer);
+        }
+    }
+
+    Step advance(TopologyView view, long[] residualKbps, boolean isBrief) {
+        earlierNodeCount = search.getNodeCount();
+        Step step = replay == null ? null : advanceReplay(replay, view, residualKbps);
+        if (step == null) {
+            replay = null;
+            step = closeRound(view);
+        }
+        if (step != null) {
+            return step;
+        }
+        IntPredicate hasCapacity = createCapacityTest(residualKbps);
+        Candidate held = isCandidateCompliant ? answered : null;
+        if (held == null) {
+            return searchCandidate(view, hasCapacity, isBrief);
+        }
+        Candidate shorter = findShorterCandidate(view, hasCapacity, held);
+        return shorter == null ? createAgreement(held) : askDomains(shorter);
+    }
+
+    int getLastNodeCount() {
+        return search.getNodeCount() - earlierNodeCount;
+    }
+
+    private Step searchCandidate(TopologyView view, IntPredicate hasCapacity, boolean isBrief) {
+        Candidate next = null;
+        if (survivor != null) {
+            next = search.findPartner(view, hasCapacity, survivor, demand.boundUs());
+            if (next == null) {
+                discardSurvivor(survivor);
+            }
+        }
+        if (next == null) {
+            fullLinks.clear();
+            IntPredicate recordingTest = link -> hasCapacity.test(link) || recordFullLink(link);
+            next = isBrief
+                    ? search.findCandidateBriefly(view, recordingTest)
+                    : search.findCandidate(view, recordingTest);
+            if (isBrief && search.isTruncated()) {
+                return new Step.Deferred(() -> searchCandidate(view, hasCapacity, false));
+            }
+        }
+        if (next == null && findings.admitLastResorts()) {
+            restoreSurvivor();
+            return searchCandidate(view, hasCapacity, isBrief);
+        }
+        if (next == null) {
+            return isBrief && (findings.needsConditions || search.needsLongExplanation(view))
+                    ? new Step.Deferred(() -> createRefusal(view, hasCapacity))
+                    : createRefusal(view, hasCapacity);
+        }
+        if (isDetour(next, hasCapacity)) {
+            return new Step.Escalated();
+        }
+        if (askCount++ >= maxRoundCount) {
+            String detail = "the domains agreed on no paths in " + maxRoundCount + " rounds";
+            return new Step.Refused(
+                    Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), createShortage(null, null), true);
+        }
+        return askDomains(next);
+    }
+
+    private boolean isDetour(Candidate inside, IntPredicate hasCapacity) {
+        int maxTotalUs = (int) (inside.getTotalLatencyUs() * (100L - ESCALATION_PERCENT) / 100);
+        return outsideView != null && search.hasOutsideCandidate(outsideView, hasCapacity, survivor, maxTotalUs);
+    }
+
+    /** Returns the number of rounds whose targets are within the tolerance, so that a detour causes a correction. */
+    private int getImprovementRoundCount() {
+        if (!search.needsPair()) {
+            return 0;
+        }
+        return hasThirdTier() ? REGION_IMPROVEMENT_ROUND_COUNT : 1;
+    }
+
+    private boolean hasThirdTier() {
+        return demand.topology().hasRegions() || demand.topology().getOutsideDomain() != BoundaryTopology.NO_DOMAIN;
+    }
+
+    /** Returns null if a search must follow. With the same corrections and full links, it would only repeat the last. */
+    private @Nullable Step advanceReplay(Replay running, TopologyView view, long[] residualKbps) {
+        Step step = running.advance(view, findings);
+        if (step != null || earlier.refusal == null) {
+            return step;
+        }
+        RefusalProof proof = earlier.findProof();
+        boolean isUnchanged = proof == null
+                ? !running.isChanged() && !findings.needsConditions && earlier.findRelievedLink(residualKbps) < 0
+                : proof.options().avoidsSameElements(options)
+                        && proof.cut().isConfirmedBy(findings.correctedRequests)
+                        && proof.cut().findRelievedLink(residualKbps) < 0;
+        return isUnchanged ? new Step.Refused(earlier.refusal, earlier, false) : null;
+    }
+
+    void recordContention(long[] residualKbps) {
+        IntPredicate hasCapacity = createCapacityTest(residualKbps);
+        for (int link = 0; link < residualKbps.length; link++) {
+            if (Math.min(residualKbps[link], residualKbps[link ^ 1]) < demand.bandwidthKbps()
+                    && !hasCapacity.test(link)) {
+                contestedLinks.set(link);
+            }
+        }
+    }
+
+    boolean extendLimits() {
+        if (maxRoundCount > MAX_ROUND_COUNT) {
+            return false;
+        }
+        maxRoundCount = 2 * MAX_ROUND_COUNT;
+        findings.restoreDroppedDomains();
+        return true;
+    }
+
+    /** A retry that still lacks capacity keeps its reason, which costs another search and varies with what is full. */
+    private Step createRefusal(TopologyView view, IntPredicate hasCapacity) {
+        boolean isCapacityLimited = !fullLinks.isEmpty() || !findings.fullDomains.isEmpty();
+        boolean hasDroppedDomains = !findings.droppedDomains.isEmpty();
+        boolean isComplete = !hasDroppedDomains && !findings.isInconclusive() && !search.isTruncated();
+        Refusal refusal = earlier.refusal != null && isCapacityLimited && isComplete
+                ? earlier.refusal
+                : search.explainRefusal(view, hasCapacity, isCapacityLimited);
+        RefusalProof proof = findings.needsConditions
+                ? new ProofBuilder(requests, options, view, findings)
+                        .buildProof(fullLinks, isComplete, askCount == 0 && earlier.findProof() != null)
+                : null;
+        return new Step.Refused(
+                refusal, createShortage(isComplete ? refusal : null, proof), hasDroppedDomains && proof == null);
+    }
+
+    private Shortage createShortage(@Nullable Refusal refusal, @Nullable RefusalProof proof) {
+        return new Shortage(fullLinks, findings, requests, search.needsPair(), refusal, proof);
+    }
+
+    /** Returns false, as the link's capacity test did. */
+    private boolean recordFullLink(int directedLink) {
+        fullLinks.set(directedLink);
+        return false;
+    }
+
+    /** Reads the answers, and returns the final step if no search is needed. */
+    private @Nullable Step closeRound(TopologyView view) {
+        answered = candidate != null && !candidate.lacksAnswers() ? candidate : null;
+        Step step = answered == null ? null : readAnswers(answered, view);
+        Refusal refusal = step == null ? search.checkEndDomains(view) : null;
+        return refusal == null ? step : new Step.Refused(refusal, Shortage.NONE, false);
+    }
+
+    private @Nullable Candidate findShorterCandidate(TopologyView view, IntPredicate hasCapacity, Candidate held) {
+        int maxTotalUs = held.computeTotalHeldLatencyUs() - computeToleranceUs(held) - 1;
+        return survivor == null
+                ? search.findShorterPair(view, hasCapacity, maxTotalUs)
+                : search.findPartner(view, hasCapacity, survivor, maxTotalUs);
+    }
+
+    /** Returns the tolerance for all new paths of {@code proposal} together. */
+    private int computeToleranceUs(Candidate proposal) {
+        long pairLatencyUs = proposal.getTotalLatencyUs() + (survivor == null ? 0L : survivor.getLatencyUs());
+        return (int) (pairLatencyUs * (survivor == null ? TOLERANCE_PERCENT : PARTNER_TOLERANCE_PERCENT) / 100);
+    }
+
+    private Step createAgreement(Candidate held) {
+        return new Step.Agreed(
+                held.createRecords(false),
+                demand.spec().getBidirectional() ? held.createRecords(true) : List.of(),
+                survivor != null);
+    }
+
+    /** Returns the final step, or null after adding what the answers show to the findings. */
+    private @Nullable Step readAnswers(Candidate answered, TopologyView view) {
+        answeredCount++;
+        int domain = demand.sourceDomain();
+        try {
+            for (DomainPlan plan : answered.plans) {
+                domain = plan.domain;
+                if (plan.hasAnswer()) {
+                    plan.readLegs();
+                }
+            }
+            List<SrlgConflict> conflicts = answered.findSrlgConflicts();
+            isCandidateCompliant = conflicts.isEmpty() && answered.isHeldWithinBound(view);
+            if (isCandidateCompliant && (answeredCount > getImprovementRoundCount() || answered.isWithinTargets())) {
+                return createAgreement(answered);
+            }
+            conflicts.forEach(findings::addSrlgConflict);
+            for (DomainPlan plan : answered.plans) {
+                domain = plan.domain;
+                findings.reviewPlan(plan, demand.isEndDomain(domain));
+            }
+            findings.closeRound();
+            return null;
+        } catch (InvalidClaimException exception) {
+            return new Step.Invalid(domain, exception.getKind(), exception.getDetail());
+        }
+    }
+
+    /** The survivor has no partner. What its domains said was about legs disjoint from it, and no longer applies. */
+    private void discardSurvivor(PathRecord discarded) {
+        findings.discardAnswers(domain -> hasLegIn(discarded, domain));
+        survivor = null;
+        candidate = null;
+        addTrialFindings();
+    }
+
+    /** Starts the search again from the survivor. */
+    private void restoreSurvivor() {
+
+        if (survivor == null && initialSurvivor != null) {
+            findings.discardAnswers(domain -> true);
+            survivor = initialSurvivor;
+            candidate = null;
+        }
+    }
+
+    private IntPredicate createCapacityTest(long[] residualKbps) {
+        IntPredicate hasCapacity =
+                requests.createCapacityTest(residualKbps, answered == null ? IntSets.EMPTY : answered.getLinks());
+        return contestedLinks.isEmpty() ? hasCapacity : link -> !contestedLinks.get(link) && hasCapacity.test(link);
+    }
+
+    private Step askDomains(Candidate next) {
+        boolean mayImprove = answeredCount < getImprovementRoundCount();
+        next.createPlans(mayImprove ? computeToleranceUs(next) / next.paths.size() : Latency.UNBOUNDED);
+        if (candidate != null) {
+            next.adoptHolds(candidate);
+        }
+        candidate = next;
+        return requests.createAsk(next, survivor == null ? List.of() : List.of(survivor), findings);
+    }
+
+    private boolean hasLegIn(PathRecord path, int domain) {
+        return domain == demand.sourceDomain()
+                || path.getRoute().getLinksList().stream()
+                        .anyMatch(link -> demand.topology().getToDomain(link) == domain);
+    }
+}

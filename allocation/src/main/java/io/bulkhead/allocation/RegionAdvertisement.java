@@ -1,0 +1,104 @@
+package io.bulkhead.allocation;
+
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.AccessCosts;
+import io.bulkhead.protocol.CostAdvertisement;
+import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.DiversityRules;
+import io.bulkhead.routing.Latency;
+import io.bulkhead.routing.Terminal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** Reduces a region to its virtual big switch. */
+public final class RegionAdvertisement {
+    private final TopologyView view;
+    private final BoundaryTopology topology;
+    private final int[] portTerminals;
+
+    /** By port index of the region, and then by directed link: the least latency from that port to the link's far end. */
+    private final int[][] linkDistancesUs;
+
+    private final CostAdvertisement.Builder advertisement = CostAdvertisement.newBuilder();
+
+    private RegionAdvertisement(TopologyView view) {
+        this.view = view;
+        topology = view.topology;
+        portTerminals = listPortTerminals(topology);
+        linkDistancesUs = new int[portTerminals.length][topology.getDirectedLinkCount()];
+    }
+
+    /** {@code barredDomains} carry no transit. The result never has a latency that the group above would reject. */
+    public static CostAdvertisement compute(TopologyView view, BitSet barredDomains) {
+        RegionAdvertisement builder = new RegionAdvertisement(view);
+        builder.addPortCosts(barredDomains);
+        builder.addAccessCosts();
+        boolean omitsDomains = !barredDomains.isEmpty()
+                || view.topology.getInventory().getDomainsList().stream()
+                        .anyMatch(child -> !view.isFullyAvailable(child.getNumber()));
+        return builder.advertisement.setOmitsDomains(omitsDomains).build();
+    }
+
+    /** Returns the terminals of a region's ports, by the port indexes of its outside domain. */
+    static int[] listPortTerminals(BoundaryTopology topology) {
+        return Arrays.stream(topology.exits[topology.getOutsideDomain()])
+                .map(link -> Terminal.ofPort(link >> 1))
+                .toArray();
+    }
+
+    private void addPortCosts(BitSet barredDomains) {
+        int outside = topology.getOutsideDomain();
+        FlowSpec spec = FlowSpec.getDefaultInstance();
+        Demand transit =
+                new Demand(topology, spec, outside, 0, outside, 0, 0, Latency.UNBOUNDED, DiversityRules.of(spec));
+        RegionPathFinder finder = new RegionPathFinder(transit, view, link -> true);
+        PathConstraints constraints = new PathConstraints(topology).withoutDomains(barredDomains);
+        for (int row = 0; row < portTerminals.length; row++) {
+            advertisement.addPorts(Terminal.getNumber(portTerminals[row]));
+            int[] distancesUs = finder.computeDistancesUs(portTerminals[row], false, constraints, portTerminals);
+            for (int column = 0; column < distancesUs.length; column++) {
+                advertisement.addPortLatenciesUs(
+                        Math.max(distancesUs[column], topology.getLightLatencyUs(outside, row, column)));
+            }
+            Arrays.setAll(linkDistancesUs[row], finder::getDistanceUs);
+        }
+    }
+
+    /** Adds one row for each row of each available child. */
+    private void addAccessCosts() {
+        AccessCosts.Builder[][] rowsByChild = new AccessCosts.Builder[topology.getDomainCount()][];
+        List<AccessCosts.Builder> rows = new ArrayList<>();
+        for (EndpointEntry endpoint : topology.getInventory().getEndpointsList()) {
+            int child = endpoint.getDomain();
+            if (!view.isAvailable(child)) {
+                continue;
+            }
+            DomainCosts costs = view.getCosts(child);
+            if (rowsByChild[child] == null) {
+                rowsByChild[child] = new AccessCosts.Builder[costs.accessLatenciesUs.length];
+            }
+            int rowIndex = costs.accessRows[topology.getEndpointIndex(endpoint.getNumber())];
+            if (rowsByChild[child][rowIndex] == null) {
+                rowsByChild[child][rowIndex] = createRow(topology.exits[child], costs.accessLatenciesUs[rowIndex]);
+                rows.add(rowsByChild[child][rowIndex]);
+            }
+            rowsByChild[child][rowIndex].addEndpoints(endpoint.getNumber());
+        }
+        rows.forEach(advertisement::addAccessCosts);
+    }
+
+    private AccessCosts.Builder createRow(int[] childExits, int[] accessLatenciesUs) {
+        AccessCosts.Builder row = AccessCosts.newBuilder();
+        for (int[] distancesUs : linkDistancesUs) {
+            int latencyUs = Latency.UNREACHABLE;
+            for (int index = 0; index < childExits.length; index++) {
+                latencyUs = Math.min(latencyUs, distancesUs[childExits[index] ^ 1] + accessLatenciesUs[index]);
+            }
+            row.addLatenciesUs(latencyUs);
+        }
+        return row;
+    }
+}

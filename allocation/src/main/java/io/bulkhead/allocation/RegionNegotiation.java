@@ -1,0 +1,381 @@
+package io.bulkhead.allocation;
+
+import com.google.common.primitives.Ints;
+import io.bulkhead.protocol.CostCorrection;
+import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.SideRequest;
+import io.bulkhead.protocol.SrlgList;
+import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.IntSets;
+import io.bulkhead.routing.InvalidClaimException;
+import io.bulkhead.routing.Latency;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A region's search for the legs that its parent requests, in rounds of requests to its own children. It may move
+ * between threads, but only one may use it at a time.
+ *
+ * <p>Each round looks for a candidate within the targets, and failing that for one within the limits. A search that
+ * finds none ends in leaves that cover every choice of legs, and those become the correction.
+ */
+public final class RegionNegotiation {
+    private static final int MAX_ROUND_COUNT = 24;
+
+    private static final Step.Answered NO_LEG_AT_ALL = createRejection(false);
+    private static final Step.Answered ENDPOINT_UNAVAILABLE = createRejection(true);
+
+    private final RegionRequest request;
+    private final Demand demand;
+    private final BitSet excludedDomains;
+    private final Findings findings = new Findings();
+    private final BitSet domainsDroppedForRequest = new BitSet(0);
+
+    /** Of the latest {@link #dropOneDomain}: its domains, and the index of the one that is dropped. */
+    private List<Integer> culprits = List.of();
+
+    private int culpritIndex;
+    private @Nullable Candidate candidate;
+    private int answeredCount;
+    private boolean omitsFaultyDomain;
+    private BitSet avoidedLastResorts;
+    private List<Integer> rankedLastResorts = List.of();
+    private BitSet avoidedLinks = new BitSet(0);
+
+    /** The directed links that the searches for the correction found full. */
+    private BitSet fullLinks = new BitSet(0);
+
+    /** Neither set may carry a transit leg, except {@code lastResorts} if the request admits them and has no other legs. The caller must not change them. */
+    public RegionNegotiation(RegionRequest request, BitSet excludedDomains, BitSet lastResorts) {
+        this.request = request;
+        this.excludedDomains = excludedDomains;
+        avoidedLastResorts = lastResorts;
+        findings.admitsLastResorts = request.message.getAdmitsLastResorts();
+        findings.needsConditions = request.message.getNeedsConditions();
+        demand = request.demand;
+    }
+
+    private static Step.Answered createRejection(boolean isEndpointUnavailable) {
+        CostCorrection.Builder correction = CostCorrection.newBuilder().setEndpointUnavailable(isEndpointUnavailable);
+        return new Step.Answered(
+                LegAnswer.newBuilder().setCorrection(correction).build(), List.of(), List.of());
+    }
+
+    /** Must precede {@link #advance}. The caller must not change {@code links}. */
+    public void avoidLinks(BitSet links) {
+        avoidedLinks = links;
+    }
+
+    /** Must precede {@link #advance}. A request that needs some last resorts still avoids those of {@code domains} that it can, in order. */
+    public void rankLastResorts(List<Integer> domains) {
+        rankedLastResorts = domains;
+    }
+
+    /** Stores an untrusted answer to a request of the last {@link Step.Ask}. Any other answer is ignored. */
+    public void addAnswer(int domain, LegAnswer answer) {
+        DomainPlan plan = candidate == null ? null : candidate.findPlan(domain);
+        if (plan != null) {
+            plan.setAnswer(answer);
+        }
+    }
+
+    /** Goes on without a child that has failed the last {@link Step.Ask}. No hold of that Ask counts any more. */
+    public void dropDomain(int domain) {
+        findings.dropDomain(domain);
+        omitsFaultyDomain = true;
+        candidate = null;
+    }
+
+    /**
+     * As {@link #dropDomain}, for the first of {@code domains} without which legs exist. The correction counts the legs that
+     * avoid any one of them, since other ports may need another choice.
+     */
+    public void dropOneDomain(List<Integer> domains) {
+        if (domains.size() == 1) {
+            dropDomain(domains.get(0));
+            return;
+        }
+        culprits = domains;
+        culpritIndex = 0;
+        dropCulprit();
+    }
+
+    private void dropCulprit() {
+        int domain = culprits.get(culpritIndex);
+        domainsDroppedForRequest.set(domain, !findings.droppedDomains.get(domain));
+        dropDomain(domain);
+    }
+
+    private void dropNextCulprit() {
+        int previous = culprits.get(culpritIndex++);
+        findings.droppedDomains.set(previous, !domainsDroppedForRequest.get(previous));
+        domainsDroppedForRequest.clear(previous);
+        dropCulprit();
+    }
+
+    /** Returns an Ask, an answer, or {@link Step.Invalid}, after which the search can go on with {@link #dropDomain}. */
+    public Step advance(TopologyView view, long[] residualKbps) {
+        if (request.isImpossible()) {
+            return NO_LEG_AT_ALL;
+        }
+        if (!isUsableEnd(view, demand.sourceDomain()) || !isUsableEnd(view, demand.destinationDomain())) {
+            return ENDPOINT_UNAVAILABLE;
+        }
+        Candidate answered = candidate != null && !candidate.lacksAnswers() ? candidate : null;
+        Step.Invalid invalid = answered == null ? null : visitAnswers(answered, DomainPlan::readLegs);
+        if (invalid != null) {
+            return invalid;
+        }
+        Step.Answered offer = answered == null ? null : createOffer(answered, view);
+        boolean mayImprove = answeredCount == 0 && answered != null && !answered.isWithinTargets();
+        if (offer != null && !mayImprove && isWithin(offer.answer(), SideRequest::getTargetUs)) {
+            return offer;
+        }
+        if (answered != null) {
+            answeredCount++;
+            answered.findSrlgConflicts().forEach(findings::addSrlgConflict);
+            invalid = visitAnswers(answered, plan -> findings.reviewPlan(plan, demand.isEndDomain(plan.domain)));
+            findings.closeRound();
+        }
+        if (invalid != null) {
+            return invalid;
+        }
+        IntPredicate hasCapacity = request.requests.createCapacityTest(
+                residualKbps, answered == null ? IntSets.EMPTY : answered.getLinks());
+        return searchAgain(new RegionPathFinder(demand, view, hasCapacity), offer);
+    }
+
+    /**
+     * Returns the final {@code answer} with the IDs of its correction's conditions, if they are needed and the children gave theirs.
+     *
+     * @param addCondition returns the ID of the condition that the cut holds and the topology is unchanged
+     */
+    public LegAnswer addConditions(LegAnswer answer, ToLongFunction<Cut> addCondition) {
+        CostCorrection correction = answer.getCorrection();
+        if (!findings.needsConditions
+                || correction.getAlternativesCount() == 0
+                || correction.getInconclusive()
+                || correction.getOmitsLastResorts()
+                || !findings.correctedRequests.stream().allMatch(Findings.CorrectedRequest::hasConditions)) {
+            return answer;
+        }
+        return answer.toBuilder()
+                .setCorrection(correction.toBuilder()
+                        .setBoundsConditionId(addCondition.applyAsLong(createCut(CostCorrection::getBoundsConditionId)))
+                        .setCutConditionId(addCondition.applyAsLong(createCut(CostCorrection::getCutConditionId))))
+                .build();
+    }
+
+    private Cut createCut(ToLongFunction<CostCorrection> getConditionId) {
+        return new Cut(
+                request.requests,
+                fullLinks,
+                findings.correctedRequests.stream()
+                        .map(asked -> new Cut.ChildCondition(asked, getConditionId.applyAsLong(asked.correction())))
+                        .distinct()
+                        .toList());
+    }
+
+    private boolean isUsableEnd(TopologyView view, int domain) {
+        return view.isAvailable(domain) && !findings.droppedDomains.get(domain);
+    }
+
+    private interface PlanVisitor {
+        void visitPlan(DomainPlan plan) throws InvalidClaimException;
+    }
+
+    private static Step.@Nullable Invalid visitAnswers(Candidate answered, PlanVisitor visitor) {
+        for (DomainPlan plan : answered.plans) {
+            try {
+                if (plan.hasAnswer()) {
+                    visitor.visitPlan(plan);
+                }
+            } catch (InvalidClaimException exception) {
+                return new Step.Invalid(plan.domain, exception.getKind(), exception.getDetail());
+            }
+        }
+        return null;
+    }
+
+    /** {@code offer} has the legs that are held, if they are within the limits. */
+    private Step searchAgain(RegionPathFinder finder, Step.@Nullable Answered offer) {
+        List<PairSearch.Leaf> leaves = new ArrayList<>();
+        Candidate next = findCandidate(finder, SideRequest::getTargetUs, leaves);
+        if (offer != null && isWithin(offer.answer(), SideRequest::getTargetUs)) {
+            return next != null && isImprovement(next) ? askDomains(next) : offer;
+        }
+        if (next == null && offer == null) {
+            leaves.clear();
+            next = findCandidate(finder, SideRequest::getLimitUs, leaves);
+        } else if (next == null && answeredCount == 1) {
+            Candidate other = findCandidate(finder, SideRequest::getLimitUs, new ArrayList<>());
+            next = other != null && isImprovement(other) ? other : null;
+        }
+        if (next != null && answeredCount < MAX_ROUND_COUNT) {
+            return askDomains(next);
+        }
+        boolean admitsAvoided = findings.admitsLastResorts && !avoidedLastResorts.isEmpty();
+        if (admitsAvoided && offer == null && next == null) {
+            admitNeededLastResorts(finder);
+            return searchAgain(finder, null);
+        } else if (admitsAvoided) {
+            avoidedLastResorts = new BitSet();
+        }
+        if (offer == null && next == null && culpritIndex + 1 < culprits.size()) {
+            dropNextCulprit();
+            if (findings.admitsLastResorts) {
+                admitNeededLastResorts(finder);
+            }
+            return searchAgain(finder, null);
+        }
+        boolean hasDroppedDomains = !findings.droppedDomains.isEmpty();
+        findings.droppedDomains.andNot(domainsDroppedForRequest);
+        // The correction holds for all of the flow's candidates, so no exclusion may raise it.
+        if (findings.discardExclusions() || next != null || admitsAvoided || !culprits.isEmpty()) {
+            leaves = createRootLeaves();
+        }
+        CostCorrection.Builder correction = RegionCorrection.build(demand, finder, request.message, leaves);
+        request.message.getSidesList().forEach(side -> correction.addAssumedSrlgs(listAssumedSrlgs(side)));
+        correction
+                .setCapacityLimited(finder.isCapacityLimited() || !findings.fullDomains.isEmpty())
+                .setSwitchFull(findings.fullSwitchDomain != BoundaryTopology.NO_DOMAIN)
+                .setOmitsLastResorts(!avoidedLastResorts.isEmpty()
+                        || !findings.findRegionsWithLastResorts().isEmpty())
+                .setEndpointUnavailable(demand.isEndDomain(findings.unavailableRegion))
+                .setOmitsFaultyDomain(
+                        omitsFaultyDomain || findings.findRegionWithFaultyDomain() != BoundaryTopology.NO_DOMAIN)
+                .setInconclusive(findings.isInconclusive() || hasDroppedDomains);
+        fullLinks = finder.fullLinks;
+        Step.Answered result = offer == null ? NO_LEG_AT_ALL : offer;
+        return new Step.Answered(
+                result.answer().toBuilder().setCorrection(correction).build(), result.legs(), result.reverseLegs());
+    }
+
+    private List<PairSearch.Leaf> createRootLeaves() {
+        List<PathConstraints> sides = createConstraints();
+        return culprits.isEmpty()
+                ? List.of(new PairSearch.Leaf(sides, 0))
+                : culprits.stream()
+                        .map(domain -> new PairSearch.Leaf(
+                                sides.stream()
+                                        .map(side -> side.withoutDomain(domain))
+                                        .toList(),
+                                0))
+                        .toList();
+    }
+
+    /** A liar's neighbours are last resorts too. One of them that the legs need must not bring the liar back in. */
+    private void admitNeededLastResorts(RegionPathFinder finder) {
+        avoidedLastResorts = new BitSet();
+        for (int domain : rankedLastResorts) {
+            avoidedLastResorts.set(domain);
+            avoidedLastResorts.set(domain, findCandidate(finder, SideRequest::getLimitUs, new ArrayList<>()) != null);
+        }
+    }
+
+    /** Returns whether {@code other} may be shorter than the held legs by enough to be worth a round. */
+    private boolean isImprovement(Candidate other) {
+        int heldUs = Objects.requireNonNull(candidate).computeTotalHeldLatencyUs();
+        return other.getTotalLatencyUs() < heldUs - computeToleranceUs(heldUs);
+    }
+
+    private static int computeToleranceUs(int latencyUs) {
+        return (int) ((long) latencyUs * Planner.TOLERANCE_PERCENT / 100);
+    }
+
+    private List<PathConstraints> createConstraints() {
+        List<SideRequest> sides = request.message.getSidesList();
+        PathConstraints common = findings.applyUnconditionalBounds(
+                request.createConstraints()
+                        .withoutLinks(avoidedLinks)
+                        .withoutDomains(excludedDomains)
+                        .withoutDomains(avoidedLastResorts)
+                        .withoutDomains(findings.droppedDomains),
+                sides.size() == 1);
+        return sides.stream()
+                .map(side -> common.withoutSrlgs(Ints.toArray(side.getAvoidedSrlgsList())))
+                .toList();
+    }
+
+    private @Nullable Candidate findCandidate(
+            RegionPathFinder finder, ToIntFunction<SideRequest> getBoundUs, List<PairSearch.Leaf> leaves) {
+        PairSearch.PathFinder sideFinder = (index, constraints, limitUs, penalizedLinks) -> {
+            SideRequest side = request.message.getSides(index);
+            return finder.findPath(side, constraints, Latency.clampBound(getBoundUs.applyAsInt(side)), penalizedLinks);
+        };
+        List<PathConstraints> constraints = createConstraints();
+        if (constraints.size() == 2) {
+            return new PairSearch(demand, sideFinder, findings, PairSearch.NO_TOTAL_LIMIT)
+                    .findPair(constraints.get(0), constraints.get(1), leaves);
+        }
+        leaves.add(new PairSearch.Leaf(constraints, 0));
+        AbstractPath path = sideFinder.findPath(0, constraints.get(0), Latency.UNBOUNDED, null);
+        return path == null ? null : new Candidate(demand, List.of(path), constraints);
+    }
+
+    /** Returns the avoided SRLGs that have a link between two children, or that a child's correction depends on. */
+    private SrlgList listAssumedSrlgs(SideRequest side) {
+        SrlgList.Builder assumed = SrlgList.newBuilder();
+        for (int srlg : side.getAvoidedSrlgsList()) {
+            if (demand.topology().srlgLinks[srlg].length > 0
+                    || findings.corrections.stream().anyMatch(correction -> correction.assumesSrlg(srlg))) {
+                assumed.addSrlgs(srlg);
+            }
+        }
+        return assumed.build();
+    }
+
+    private Step askDomains(Candidate next) {
+        for (int index = 0; index < next.paths.size(); index++) {
+            SideRequest side = request.message.getSides(index);
+            int lowerBoundUs = next.paths.get(index).latencyUs;
+            int targetUs = Latency.clampBound(side.getTargetUs());
+            int limitUs = Math.max(targetUs, Latency.clampBound(side.getLimitUs()));
+            // Above its target, a side leaves half of the slack to the rest of the path.
+            next.addSides(
+                    index,
+                    lowerBoundUs <= targetUs ? targetUs : (lowerBoundUs + limitUs) / 2,
+                    limitUs,
+                    answeredCount == 0 ? computeToleranceUs(lowerBoundUs) : Latency.UNBOUNDED);
+        }
+        if (candidate != null) {
+            next.adoptHolds(candidate);
+        }
+        candidate = next;
+        Step.Ask ask = request.requests.createAsk(next, request.fixedPaths, findings);
+        int[] innerLinks = Arrays.stream(ask.directedLinks())
+                .filter(link -> !demand.topology().isOuterLink(link >> 1))
+                .toArray();
+        return new Step.Ask(innerLinks, ask.requests(), ask.domains());
+    }
+
+    /** Returns the legs that {@code answered} holds, or null if they do not satisfy the request. */
+    private Step.@Nullable Answered createOffer(Candidate answered, TopologyView view) {
+        if (!answered.isHeldWithinBound(view) || !answered.findSrlgConflicts().isEmpty()) {
+            return null;
+        }
+        Step.Answered offer = RegionOffer.describeCandidate(demand, answered);
+        return isWithin(offer.answer(), SideRequest::getLimitUs) ? offer : null;
+    }
+
+    private boolean isWithin(LegAnswer answer, ToIntFunction<SideRequest> getBoundUs) {
+        int position = 0;
+        for (SideRequest side : request.message.getSidesList()) {
+            long latencyUs = 0;
+            for (int leg = 0; leg < side.getTerminalsCount() / 2; leg++) {
+                latencyUs += answer.getLegs(position++).getLatencyUs();
+            }
+            if (latencyUs > Latency.clampBound(getBoundUs.applyAsInt(side))) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,32 @@
+package io.bulkhead.allocation;
+
+import io.bulkhead.protocol.PathRecord;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The paths other than a flow's own that its negotiation depends on.
+ *
+ * @param reversePaths the present reservations of the reverse direction of a bidirectional flow
+ * @param groupPaths the paths of the other members of the flow's diversity group
+ * @param replacedPaths for a what-if: the paths of a flow with another match that the request would remove. Both
+ *     directions may use their bandwidth
+ */
+public record RelatedPaths(List<PathRecord> reversePaths, List<GroupPath> groupPaths, List<GroupPath> replacedPaths) {
+    public static final RelatedPaths NONE = new RelatedPaths(List.of(), List.of());
+
+    public RelatedPaths(List<PathRecord> reversePaths, List<GroupPath> groupPaths) {
+        this(reversePaths, groupPaths, List.of());
+    }
+
+    /** Returns {@code paths} and the replaced ones. */
+    List<PathRecord> addReplacedPaths(List<PathRecord> paths) {
+        return replacedPaths.isEmpty()
+                ? paths
+                : Stream.concat(paths.stream(), replacedPaths.stream().map(GroupPath::record))
+                        .toList();
+    }
+
+    /** {@code sourceDomain} is the number of the domain that has the path's first leg. */
+    public record GroupPath(int sourceDomain, int sourceEndpoint, PathRecord record) {}
+}
