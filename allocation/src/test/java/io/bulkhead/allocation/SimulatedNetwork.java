@@ -80,7 +80,7 @@ final class SimulatedNetwork {
         boundaryResidualsKbps = new long[topology.getDirectedLinkCount()];
         Arrays.setAll(boundaryResidualsKbps, topology::getCapacityKbps);
         flatResidualsKbps = new long[2 * network.links().size()];
-        Arrays.setAll(flatResidualsKbps, link -> network.links().get(link >> 1).capacityKbps());
+        Arrays.setAll(flatResidualsKbps, link -> network.links().get(link >> 1).reservableKbps());
     }
 
     void failLink(int linkIndex) {

@@ -9,6 +9,7 @@ import io.bulkhead.deployment.inventory.InventoryNumbers;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.network.Inventories;
+import io.bulkhead.model.network.LinkCapacities;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -88,7 +89,23 @@ final class InventoryUpdateTest {
         assertThat(InventoryDiff.compare(more.parent, parent))
                 .singleElement()
                 .matches(InventoryChange::isDisruptive)
-                .hasToString("modify boundary link lease (capacity_kbps 200000 -> 100000)");
+                .hasToString(
+                        "modify boundary link lease (capacity_kbps 200000 -> 100000, reservable_kbps 120000 -> 60000)");
+    }
+
+    @Test
+    void lowerReservableRateIsNotDisruptiveAndToleratesEarlierReservations() throws IOException {
+        Update less = renumber(
+                TWO_DOMAINS.replace("\"capacity_mbps\": 100", "\"capacity_mbps\": 100, \"reservable_mbps\": 10"));
+
+        assertThat(InventoryDiff.compare(north, less.north)).hasSize(2).noneMatch(InventoryChange::isDisruptive);
+        assertThat(InventoryDiff.compare(parent, less.parent))
+                .singleElement()
+                .matches(change -> !change.isDisruptive())
+                .hasToString("modify boundary link lease (reservable_kbps 60000 -> 10000)");
+        assertThat(LinkCapacities.getToleratedKbps(less.parent.getBoundaryLinks(0)))
+                .isEqualTo(60_000);
+        assertThat(LinkCapacities.getToleratedKbps(less.north.getLinks(0))).isEqualTo(60_000);
     }
 
     @Test

@@ -821,7 +821,7 @@ components:
 
     BoundaryLink:
       type: object
-      required: [id, a, b, state, latency_us, capacity_kbps, srlgs]
+      required: [id, a, b, state, latency_us, capacity_kbps, reservable_kbps, srlgs]
       properties:
         id: {type: string}
         a: {$ref: "#/components/schemas/LinkEnd"}
@@ -829,7 +829,8 @@ components:
         state: {type: string, enum: [unconfirmed, up, down]}
         drained: {type: boolean, description: The link or one of its SRLGs has a drain.}
         latency_us: {type: integer}
-        capacity_kbps: {type: integer, format: int64, description: In each direction.}
+        capacity_kbps: {type: integer, format: int64, description: The line rate of each direction.}
+        reservable_kbps: {type: integer, format: int64, description: The part of it that flows may reserve.}
         srlgs: {type: array, items: {type: string}}
 
     LinkEnd:

@@ -6,6 +6,7 @@ import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.Site;
+import io.bulkhead.model.network.LinkCapacities;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -224,6 +225,12 @@ public final class BoundaryTopology {
 
     /** Returns 0 for a gap in the link numbers. */
     public long getCapacityKbps(int directedLink) {
+        BoundaryLink link = links[directedLink >> 1];
+        return link == null ? 0 : LinkCapacities.getReservableKbps(link);
+    }
+
+    /** Returns the line rate, which exceeds the reservable {@link #getCapacityKbps}. */
+    public long getLineRateKbps(int directedLink) {
         BoundaryLink link = links[directedLink >> 1];
         return link == null ? 0 : link.getCapacityKbps();
     }

@@ -11,6 +11,7 @@ import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.model.network.LinkCapacities;
 import io.bulkhead.protocol.DisjointLegs;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -45,6 +46,8 @@ public final class InteriorGraph {
     /** By link. */
     final long[] capacitiesKbps;
 
+    private final long[] toleratedKbps;
+
     /** By link: SRLG indexes, which number the private SRLGs and then the shared ones. */
     final int[][] linkSrlgs;
 
@@ -77,6 +80,7 @@ public final class InteriorGraph {
         toSwitches = new int[2 * linkCount];
         latenciesUs = new int[linkCount];
         capacitiesKbps = new long[linkCount];
+        toleratedKbps = new long[linkCount];
         linkSrlgs = new int[linkCount][0];
         linkSharedSrlgs = new int[linkCount][0];
         IntArrayList[] outgoingLists = IntLists.createLists(switchCount);
@@ -87,7 +91,8 @@ public final class InteriorGraph {
             outgoingLists[link.getSwitchA()].add(2 * number);
             outgoingLists[link.getSwitchB()].add(2 * number + 1);
             latenciesUs[number] = Latency.clampLatency(link.getLatencyUs());
-            capacitiesKbps[number] = link.getCapacityKbps();
+            capacitiesKbps[number] = LinkCapacities.getReservableKbps(link);
+            toleratedKbps[number] = LinkCapacities.getToleratedKbps(link);
             linkSharedSrlgs[number] = new IntArrayList(link.getSharedSrlgsList()).toIntArray();
             IntArrayList srlgs = new IntArrayList(link.getPrivateSrlgsList());
             for (int srlg : linkSharedSrlgs[number]) {
@@ -114,6 +119,12 @@ public final class InteriorGraph {
         return latenciesUs.length;
     }
 
+    /** See {@link LinkCapacities#getToleratedKbps}. */
+    public long getToleratedKbps(int directedLink) {
+        return toleratedKbps[directedLink >> 1];
+    }
+
+    /** Returns what flows may reserve. */
     public long getCapacityKbps(int directedLink) {
         return capacitiesKbps[directedLink >> 1];
     }

@@ -41,11 +41,18 @@ final class NetworkBuilder {
     }
 
     /** Returns the link's ID, which names its ends. */
-    String addLink(Switch a, Switch b, int latencyUs, long capacityKbps, List<String> srlgs) {
+    String addLink(Switch a, Switch b, int latencyUs, long reservableKbps, List<String> srlgs) {
         String prefix = a.domain().equals(b.domain()) ? INTERIOR_MARKER : "";
         String id = prefix + (a.id() + "-" + b.id()).replace(INTERIOR_MARKER, "") + "." + links.size();
-        links.add(new Link(id, a.id(), b.id(), latencyUs, capacityKbps, srlgs));
+        links.add(new Link(id, a.id(), b.id(), latencyUs, reservableKbps, srlgs));
         return id;
+    }
+
+    /** Returns the network with links that reserved traffic can fill. */
+    Network buildWithoutHeadroom() {
+        return build().withLinks(links.stream()
+                .map(link -> link.withCapacityKbps(link.reservableKbps()))
+                .toList());
     }
 
     Network build() {

@@ -125,7 +125,7 @@ final class ChainFixture {
                 builder.addEndpoint(NetworkBuilder.getEndpointId(id, 2 + index), switches.get(1));
             }
         });
-        fabric = new Fabric(scheduler, builder.build());
+        fabric = new Fabric(scheduler, builder.buildWithoutHeadroom());
         cluster = new Cluster(scheduler, fabric, regionIds, liar, mode);
         beforeStart.accept(this);
         runForMs(4_000);

@@ -67,7 +67,7 @@ final class ContainmentFixture {
                                 link.a(),
                                 link.b(),
                                 1,
-                                link.capacityKbps(),
+                                link.reservableKbps(),
                                 link.srlgs(),
                                 link.portA(),
                                 link.portB())

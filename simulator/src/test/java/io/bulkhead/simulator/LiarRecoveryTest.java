@@ -231,7 +231,7 @@ class LiarRecoveryTest {
                 Conditions.FAST, Map.of("a", "west", "b", "west", "d", "west"), "200/100 a b", "200 b c", "200 b d");
         Group region = fixture.cluster.getGroup("west");
         fixture.cluster.changeParentInventory(
-                "west", inventory -> inventory.getBoundaryLinksBuilder(0).setCapacityKbps(200));
+                "west", inventory -> inventory.getBoundaryLinksBuilder(0).setReservableKbps(200));
         region.injectFault(Group.Fault.KILL, 0, false);
         fixture.runForMs(5_000);
         List<FlowSpec> flows = List.of(
@@ -240,7 +240,7 @@ class LiarRecoveryTest {
         assertThat(flows).allMatch(fixture::isForwarding);
 
         fixture.cluster.changeParentInventory(
-                "west", inventory -> inventory.getBoundaryLinksBuilder(0).setCapacityKbps(100));
+                "west", inventory -> inventory.getBoundaryLinksBuilder(0).setReservableKbps(100));
         fixture.cluster.getGroup("d").injectFault(Group.Fault.KILL, 8_000 * MILLISECOND_NS, true);
         region.loseDisks(false, 0);
         fixture.runForMs(30_000);

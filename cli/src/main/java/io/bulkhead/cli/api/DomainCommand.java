@@ -93,6 +93,7 @@ public final class DomainCommand {
                             .addColumn("STATE", Table.selectText("state"))
                             .addColumn("LATENCY_US", Table.selectText("latency_us"))
                             .addColumn("CAPACITY_KBPS", Table.selectText("capacity_kbps"))
+                            .addColumn("RESERVABLE_KBPS", Table.selectText("reservable_kbps"))
                             .addColumn(
                                     "A_TO_B_KBPS",
                                     link -> link.at("/a/reserved_kbps").asText())

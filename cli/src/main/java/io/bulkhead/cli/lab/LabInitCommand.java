@@ -69,7 +69,7 @@ final class LabInitCommand implements Callable<Integer> {
         if (switchThreadCount < 1) {
             throw new IllegalArgumentException("--switch-threads=" + switchThreadCount + "; expected at least 1");
         }
-        Network network = NetworkFile.read(workloadDirectory.resolve("network.json"));
+        Network network = NetworkFile.readWorkload(workloadDirectory.resolve("network.json"));
         LabDirectory directory = new LabDirectory(labDirectory);
         directory.createDistributed(
                 network,

@@ -6,6 +6,7 @@ import io.bulkhead.deployment.inventory.InventoryChange.Kind;
 import io.bulkhead.deployment.inventory.InventoryChange.Operation;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.network.LinkCapacities;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +17,8 @@ import java.util.TreeSet;
 
 /** Compares two inventories of one group, in which the same element has the same number. */
 public final class InventoryDiff {
-    private static final Set<String> DESCRIPTIVE_FIELDS = Set.of("kind", "contract", "site_a", "site_b");
+    private static final Set<String> NON_DISRUPTIVE_FIELDS =
+            Set.of("kind", "contract", "site_a", "site_b", "reservable_kbps");
     private static final String CAPACITY_FIELD = "capacity_kbps";
 
     private record Key(Kind kind, String id) {}
@@ -93,7 +95,7 @@ public final class InventoryDiff {
                 String name = field.getName();
                 details.add(oldValue instanceof Message ? name : name + " " + oldValue + " -> " + newValue);
                 boolean isCapacityIncrease = name.equals(CAPACITY_FIELD) && (long) newValue > (long) oldValue;
-                isDisruptive |= !isCapacityIncrease && !DESCRIPTIVE_FIELDS.contains(name);
+                isDisruptive |= !isCapacityIncrease && !NON_DISRUPTIVE_FIELDS.contains(name);
             }
         }
         return new InventoryChange(
@@ -109,7 +111,11 @@ public final class InventoryDiff {
         for (var link : inventory.getBoundaryLinksList()) {
             Set<String> srlgs = new TreeSet<>();
             link.getSharedSrlgsList().forEach(number -> srlgs.add(Objects.requireNonNull(srlgIds.get(number))));
-            Message fields = link.toBuilder().clearSharedSrlgs().build();
+            Message fields = link.toBuilder()
+                    .clearSharedSrlgs()
+                    .clearFormerReservableKbps()
+                    .setReservableKbps(LinkCapacities.getReservableKbps(link))
+                    .build();
             elements.put(new Key(Kind.BOUNDARY_LINK, link.getId()), new Element(link.getNumber(), fields, srlgs));
         }
         for (var endpoint : inventory.getEndpointsList()) {
@@ -127,8 +133,12 @@ public final class InventoryDiff {
         for (var link : inventory.getLinksList()) {
             Set<String> srlgs =
                     new TreeSet<>(InventoryNumbers.listSrlgIds(link, srlgIds, inventory.getPrivateSrlgsList()));
-            Message fields =
-                    link.toBuilder().clearSharedSrlgs().clearPrivateSrlgs().build();
+            Message fields = link.toBuilder()
+                    .clearSharedSrlgs()
+                    .clearPrivateSrlgs()
+                    .clearFormerReservableKbps()
+                    .setReservableKbps(LinkCapacities.getReservableKbps(link))
+                    .build();
             elements.put(new Key(Kind.LINK, link.getId()), new Element(link.getNumber(), fields, srlgs));
         }
         for (var port : inventory.getPortsList()) {

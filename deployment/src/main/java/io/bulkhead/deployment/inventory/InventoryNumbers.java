@@ -13,6 +13,7 @@ import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.model.network.Inventories;
+import io.bulkhead.model.network.LinkCapacities;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -56,9 +57,15 @@ public final class InventoryNumbers {
                         .setNumber(srlgs.assignNumber(srlg.getId()))
                         .build())
                 .toList();
+        Map<String, Long> toleratedKbps = previous.getBoundaryLinksList().stream()
+                .collect(Collectors.toMap(BoundaryLink::getId, LinkCapacities::getToleratedKbps, Math::max));
         Stream<BoundaryLink> newLinks = split.getBoundaryLinksList().stream()
                 .map(link -> link.toBuilder()
                         .setNumber(links.assignNumber(link.getId()))
+                        .setFormerReservableKbps(computeFormerKbps(
+                                toleratedKbps.getOrDefault(link.getId(), 0L),
+                                link.getReservableKbps(),
+                                link.getCapacityKbps()))
                         .setDomainA(newDomains.get(link.getDomainA()).getNumber())
                         .setDomainB(newDomains.get(link.getDomainB()).getNumber())
                         .clearSharedSrlgs()
@@ -119,10 +126,16 @@ public final class InventoryNumbers {
                 .forEach(srlg -> newSharedSrlgs.put(srlg.getNumber(), srlg));
         List<String> privateSrlgs = new ArrayList<>(previous.getPrivateSrlgsList());
         Map<Integer, String> splitSrlgIds = indexSrlgIds(split.getSharedSrlgsList());
+        Map<String, Long> toleratedKbps = previous.getLinksList().stream()
+                .collect(Collectors.toMap(InteriorLink::getId, LinkCapacities::getToleratedKbps));
         List<InteriorLink> newLinks = new ArrayList<>();
         for (InteriorLink link : split.getLinksList()) {
             InteriorLink.Builder builder = link.toBuilder()
                     .setNumber(links.assignNumber(link.getId()))
+                    .setFormerReservableKbps(computeFormerKbps(
+                            toleratedKbps.getOrDefault(link.getId(), 0L),
+                            link.getReservableKbps(),
+                            link.getCapacityKbps()))
                     .setSwitchA(newSwitches.get(link.getSwitchA()).getNumber())
                     .setSwitchB(newSwitches.get(link.getSwitchB()).getNumber())
                     .clearSharedSrlgs()
@@ -163,6 +176,11 @@ public final class InventoryNumbers {
                 .addAllSharedSrlgs(newSharedSrlgs.values())
                 .addAllPrivateSrlgs(privateSrlgs)
                 .build();
+    }
+
+    /** A lower limit evicts no flow. Only a link without flows can lose capacity. */
+    private static long computeFormerKbps(long toleratedKbps, long reservableKbps, long capacityKbps) {
+        return toleratedKbps > reservableKbps && toleratedKbps <= capacityKbps ? toleratedKbps : 0;
     }
 
     /** Returns every element of the top group's and the regions' inventories, for {@link #renumberParent}. */

@@ -6,6 +6,7 @@ import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.Site;
+import io.bulkhead.model.network.LinkCapacities;
 import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.Overview;
@@ -35,6 +36,7 @@ record TopologyView(List<Domain> domains, List<Link> boundaryLinks) {
             boolean drained,
             int latencyUs,
             long capacityKbps,
+            long reservableKbps,
             List<String> srlgs) {}
 
     /** {@code reservedKbps} is for the direction that leaves this end. */
@@ -108,6 +110,7 @@ record TopologyView(List<Domain> domains, List<Link> boundaryLinks) {
                 status.getDrained(),
                 link.getLatencyUs(),
                 link.getCapacityKbps(),
+                LinkCapacities.getReservableKbps(link),
                 link.getSharedSrlgsList().stream().map(index::getSrlgId).toList());
     }
 }

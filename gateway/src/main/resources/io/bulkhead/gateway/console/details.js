@@ -83,11 +83,12 @@ async function describeDomain(id, topology, createFormButton) {
 function describeLink(id, topology, createFormButton) {
   const link = requireById(topology.boundary_links, id);
   const formatLoad = (from, to) =>
-    `${Math.round((100 * from.reserved_kbps) / link.capacity_kbps)}% from ${from.domain} to ${to.domain}`;
+    `${Math.round((100 * from.reserved_kbps) / link.reservable_kbps)}% from ${from.domain} to ${to.domain}`;
   const definitions = createDefinitions([
     ["State", createElementState(link)],
     ["Latency", formatLatency(link.latency_us)],
     ["Capacity", `${formatCount(link.capacity_kbps / 1000)} Mbit/s`],
+    ["Reservable", `${formatCount(link.reservable_kbps / 1000)} Mbit/s`],
     ["Reserved", `${formatLoad(link.a, link.b)}; ${formatLoad(link.b, link.a)}`],
     ["SRLGs", link.srlgs.join(", ")],
   ]);

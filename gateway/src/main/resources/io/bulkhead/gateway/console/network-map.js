@@ -54,7 +54,7 @@ export class NetworkMap {
   showTopology({ domains, boundary_links: links }) {
     const elements = [
       ...domains.map(({ id, kind, state, drained }) => ({ id: `domain:${id}`, label: id, domainKind: kind, state, drained })),
-      ...links.map(({ id, a, b, state, drained, capacity_kbps: capacity }) => ({
+      ...links.map(({ id, a, b, state, drained, reservable_kbps: capacity }) => ({
         id: `link:${id}`,
         label: id,
         source: `domain:${a.domain}`,

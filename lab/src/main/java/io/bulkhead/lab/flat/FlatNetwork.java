@@ -111,7 +111,7 @@ public final class FlatNetwork {
     }
 
     public long getCapacityKbps(int arc) {
-        return network.links().get(getLink(arc)).capacityKbps();
+        return network.links().get(getLink(arc)).reservableKbps();
     }
 
     public List<String> getLinkIds(int[] path) {

@@ -141,7 +141,7 @@ public final class TopologyImporter {
         noteAssumption(
                 "Links without a speed, sized for their load",
                 links.stream()
-                        .filter(link -> link.capacityKbps() == WorkloadGenerator.UNKNOWN_CAPACITY)
+                        .filter(link -> link.reservableKbps() == WorkloadGenerator.UNKNOWN_CAPACITY)
                         .count());
         assumptions.add("Every edge is one full-duplex link, and parallel edges are separate links.");
         return links;

@@ -97,7 +97,7 @@ public final class WorkloadGenerator {
                     srlgs.add(getLongHaulSrlg(area));
                 }
             }
-            return copyLink(link, link.capacityKbps(), srlgs);
+            return copyLink(link, link.reservableKbps(), srlgs);
         });
     }
 
@@ -111,7 +111,7 @@ public final class WorkloadGenerator {
             double neededKbps = Math.max(
                     CAPACITY_MARGIN * Math.max(beforeKbps[2 * index], beforeKbps[2 * index + 1]),
                     DISPLACED_LOAD_FRACTION * Math.max(afterKbps[2 * index], afterKbps[2 * index + 1]));
-            return link.capacityKbps() == UNKNOWN_CAPACITY
+            return link.reservableKbps() == UNKNOWN_CAPACITY
                     ? copyLink(link, roundUpCapacity(neededKbps), link.srlgs())
                     : link;
         });

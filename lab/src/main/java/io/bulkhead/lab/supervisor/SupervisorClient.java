@@ -37,7 +37,7 @@ public final class SupervisorClient {
 
     /** Starts the lab in the background, copies its progress to {@code output}, and returns once it is ready. */
     public void startLab(SupervisorOptions options, PrintWriter output) throws IOException, InterruptedException {
-        Network network = NetworkFile.read(Path.of(options.workloadDirectory(), "network.json"));
+        Network network = NetworkFile.readWorkload(Path.of(options.workloadDirectory(), "network.json"));
         if (SupervisorLock.findOwner(directory).isPresent()) {
             throw new IOException("a lab is already running in " + directory.root());
         } else if (directory.exists()) {

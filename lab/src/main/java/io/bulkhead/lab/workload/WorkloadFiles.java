@@ -29,7 +29,7 @@ public final class WorkloadFiles {
     private WorkloadFiles() {}
 
     public static Workload read(Path directory) throws IOException {
-        Network network = NetworkFile.read(directory.resolve(NETWORK_FILE));
+        Network network = NetworkFile.readWorkload(directory.resolve(NETWORK_FILE));
         Path flowsFile = InputFiles.resolve(directory.resolve(FLOWS_FILE));
         List<FlowSpec> flows = FlowFiles.readFlows(flowsFile);
         try {
@@ -58,7 +58,7 @@ public final class WorkloadFiles {
     /** Writes the network and the flows. */
     public static void write(Workload workload, Path directory) throws IOException {
         Files.createDirectories(directory);
-        NetworkFile.write(workload.network(), directory.resolve(NETWORK_FILE));
+        NetworkFile.writeWorkload(workload.network(), directory.resolve(NETWORK_FILE));
         FlowFiles.writeFlows(directory.resolve(FLOWS_FILE), workload.flows());
     }
 

@@ -44,7 +44,7 @@ class TopologyImporterTest {
                 .as("one degree is 111 km")
                 .extracting(Link::latencyUs)
                 .containsExactly(677, 677, 677);
-        assertThat(network.links()).extracting(Link::capacityKbps).containsExactly(10_000_000L, 10_000L, 10_000L);
+        assertThat(network.links()).extracting(Link::reservableKbps).containsExactly(10_000_000L, 10_000L, 10_000L);
         assertThat(result.assumptions())
                 .contains(
                         "Nodes left out as unreachable from the rest: 1.",

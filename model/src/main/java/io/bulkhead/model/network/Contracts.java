@@ -23,7 +23,8 @@ public final class Contracts {
         ContractGraph graph = new ContractGraph();
         domain.getPortsList().forEach(port -> graph.addPort(port.getLinkId(), port.getSwitchNumber()));
         for (InteriorLink link : domain.getLinksList()) {
-            graph.addEdge(link.getSwitchA(), link.getSwitchB(), link.getLatencyUs(), link.getCapacityKbps());
+            graph.addEdge(
+                    link.getSwitchA(), link.getSwitchB(), link.getLatencyUs(), LinkCapacities.getReservableKbps(link));
         }
         return graph.computeContract();
     }
@@ -44,7 +45,7 @@ public final class Contracts {
                 portsOfB.put(link.getId(), nodeA + 1);
             }
             if (portsOfA != null && portsOfB != null) {
-                graph.addEdge(nodeA, nodeA + 1, link.getLatencyUs(), link.getCapacityKbps());
+                graph.addEdge(nodeA, nodeA + 1, link.getLatencyUs(), LinkCapacities.getReservableKbps(link));
             } else if (portsOfA != null || portsOfB != null) {
                 graph.addPort(link.getId(), portsOfA != null ? nodeA : nodeA + 1);
             }

@@ -109,6 +109,7 @@ final class InventorySplitter {
                 .setDomainB(getDomainNumber(link.b()))
                 .setLatencyUs(link.latencyUs())
                 .setCapacityKbps(link.capacityKbps())
+                .setReservableKbps(link.reservableKbps())
                 .addAllSharedSrlgs(getSrlgNumbers(link, sharedSrlgNumbers));
         findSite(link.a()).ifPresent(entry::setSiteA);
         findSite(link.b()).ifPresent(entry::setSiteB);
@@ -138,6 +139,7 @@ final class InventorySplitter {
                 .setPortB(link.portB())
                 .setLatencyUs(link.latencyUs())
                 .setCapacityKbps(link.capacityKbps())
+                .setReservableKbps(link.reservableKbps())
                 .addAllSharedSrlgs(getSrlgNumbers(link, sharedSrlgNumbers))
                 .addAllPrivateSrlgs(getSrlgNumbers(link, privateSrlgNumbers)));
     }

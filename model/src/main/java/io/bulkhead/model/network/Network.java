@@ -110,6 +110,10 @@ public final class Network {
         return new Network(domains, switches, links, endpoints, auditLogMib, OptionalInt.of(entriesPerFlow));
     }
 
+    public Network withLinks(List<Link> newLinks) {
+        return new Network(domains, switches, newLinks, endpoints, auditLogMib, planBudget);
+    }
+
     /** Returns the SRLG IDs in order of first use. */
     public Set<String> srlgs() {
         return Collections.unmodifiableSet(srlgLinks.keySet());
@@ -244,7 +248,15 @@ public final class Network {
         int portA = (int) ports.get(getSwitchIndex(link.a())).assign(link.portA());
         int portB = (int) ports.get(getSwitchIndex(link.b())).assign(link.portB());
         return new Link(
-                link.id(), link.a(), link.b(), link.latencyUs(), link.capacityKbps(), link.srlgs(), portA, portB);
+                link.id(),
+                link.a(),
+                link.b(),
+                link.latencyUs(),
+                link.capacityKbps(),
+                link.reservableKbps(),
+                link.srlgs(),
+                portA,
+                portB);
     }
 
     private Endpoint assignPortAndMac(Endpoint endpoint, List<NumberPool> ports) {

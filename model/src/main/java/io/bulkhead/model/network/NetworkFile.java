@@ -36,8 +36,17 @@ public final class NetworkFile {
      * @throws IllegalArgumentException if the content is invalid; the message names the field and value
      */
     public static Network read(Path file) throws IOException {
+        return read(file, false);
+    }
+
+    /** As {@link #read}, but flows may reserve all of a {@code capacity_mbps} without {@code reservable_mbps}: the link gets faster. */
+    public static Network readWorkload(Path file) throws IOException {
+        return read(file, true);
+    }
+
+    private static Network read(Path file, boolean isWorkload) throws IOException {
         return JsonFiles.readObject(file, fields -> {
-            Network network = parseElements(fields);
+            Network network = parseElements(fields, isWorkload);
             if (fields.has("plan_budget")) {
                 network = network.withPlanBudget(fields.getInt("plan_budget", 0, Network.MAX_PLAN_BUDGET));
             }
@@ -52,11 +61,20 @@ public final class NetworkFile {
         JsonFiles.writeObject(file, formatNetwork(network));
     }
 
+    /** As {@link #write}, for {@link #readWorkload}. */
+    public static void writeWorkload(Network network, Path file) throws IOException {
+        JsonFiles.writeObject(file, formatNetwork(network, true));
+    }
+
     public static ObjectNode formatNetwork(Network network) {
+        return formatNetwork(network, false);
+    }
+
+    private static ObjectNode formatNetwork(Network network, boolean isWorkload) {
         ObjectNode root = JsonNodeFactory.instance.objectNode();
         addAll(root.putArray("domains"), network.domains(), NetworkFile::formatDomain);
         addAll(root.putArray("switches"), network.switches(), NetworkFile::formatSwitch);
-        addAll(root.putArray("links"), network.links(), NetworkFile::formatLink);
+        addAll(root.putArray("links"), network.links(), (link, json) -> formatLink(link, isWorkload, json));
         addAll(root.putArray("endpoints"), network.endpoints(), NetworkFile::formatEndpoint);
         if (network.auditLogMib() != 0) {
             root.put("audit_log_mib", network.auditLogMib());
@@ -65,13 +83,13 @@ public final class NetworkFile {
         return root;
     }
 
-    private static Network parseElements(JsonFields fields) {
+    private static Network parseElements(JsonFields fields, boolean isWorkload) {
         ElementErrors errors = new ElementErrors();
         List<Domain> domains = parseArray(fields, "domains", NetworkFile::parseDomain, errors);
         List<Switch> switches = parseArray(fields, "switches", NetworkFile::parseSwitch, errors);
         // Otherwise each reference to an invalid domain or switch would be reported too.
         boolean canCheckReferences = errors.isEmpty();
-        List<Link> links = parseArray(fields, "links", NetworkFile::parseLink, errors);
+        List<Link> links = parseArray(fields, "links", link -> parseLink(link, isWorkload), errors);
         List<Endpoint> endpoints = parseArray(fields, "endpoints", NetworkFile::parseEndpoint, errors);
         if (canCheckReferences && !errors.isEmpty()) {
             errors.runCheck("", () -> new Network(domains, switches, links, endpoints));
@@ -121,16 +139,36 @@ public final class NetworkFile {
         return HexFormat.fromHexDigitsToLong(digits);
     }
 
-    private static Link parseLink(JsonFields fields) {
+    private static Link parseLink(JsonFields fields, boolean isWorkload) {
+        long capacityKbps = parseRateKbps(fields, "capacity_mbps");
+        long reservableKbps = LinkCapacities.computeDefaultReservableKbps(capacityKbps);
+        if (fields.has("reservable_mbps")) {
+            reservableKbps = parseRateKbps(fields, "reservable_mbps");
+            if (reservableKbps > capacityKbps) {
+                throw fields.reject("reservable_mbps", "at most capacity_mbps=" + formatMbps(capacityKbps));
+            }
+        } else if (isWorkload) {
+            reservableKbps = capacityKbps;
+            capacityKbps = LinkCapacities.computeCapacityKbps(reservableKbps);
+        }
         return new Link(
                 fields.getString("id"),
                 fields.getString("a"),
                 fields.getString("b"),
                 fields.getInt("latency_us", 0, MAX_LATENCY_US),
-                Math.round(fields.getDouble("capacity_mbps", MIN_CAPACITY_MBPS, MAX_CAPACITY_MBPS) * 1000),
+                capacityKbps,
+                reservableKbps,
                 fields.getStrings("srlgs"),
                 parsePort(fields, "a_port"),
                 parsePort(fields, "b_port"));
+    }
+
+    private static long parseRateKbps(JsonFields fields, String name) {
+        return Math.round(fields.getDouble(name, MIN_CAPACITY_MBPS, MAX_CAPACITY_MBPS) * 1000);
+    }
+
+    public static BigDecimal formatMbps(long kbps) {
+        return BigDecimal.valueOf(kbps).divide(BigDecimal.valueOf(1000));
     }
 
     private static Endpoint parseEndpoint(JsonFields fields) {
@@ -164,9 +202,14 @@ public final class NetworkFile {
         }
     }
 
-    private static void formatLink(Link link, ObjectNode json) {
+    private static void formatLink(Link link, boolean isWorkload, ObjectNode json) {
         json.put("id", link.id()).put("a", link.a()).put("b", link.b()).put("latency_us", link.latencyUs());
-        json.put("capacity_mbps", BigDecimal.valueOf(link.capacityKbps()).divide(BigDecimal.valueOf(1000)));
+        // An omitted default follows a later edit of the capacity.
+        boolean isDefault = link.reservableKbps() == LinkCapacities.computeDefaultReservableKbps(link.capacityKbps());
+        json.put("capacity_mbps", formatMbps(isDefault && isWorkload ? link.reservableKbps() : link.capacityKbps()));
+        if (!isDefault) {
+            json.put("reservable_mbps", formatMbps(link.reservableKbps()));
+        }
         json.put("a_port", link.portA()).put("b_port", link.portB());
         if (!link.srlgs().isEmpty()) {
             link.srlgs().forEach(json.putArray("srlgs")::add);

@@ -52,6 +52,22 @@ class NetworkFileTest {
         assertThat(actual.links()).isEqualTo(expected.links());
         assertThat(actual.endpoints()).isEqualTo(expected.endpoints());
         assertThat(actual.getLink("l1").capacityKbps()).isEqualTo(2_500);
+        assertThat(actual.getLink("l1").reservableKbps()).isEqualTo(1_500);
+    }
+
+    @Test
+    void workloadMayReserveAllOfItsCapacityUnlessItSaysOtherwise() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("network.json"), NETWORK.replace("1000,", "1000, \"reservable_mbps\": 500,"));
+
+        Network network = NetworkFile.readWorkload(file);
+
+        assertThat(network.links()).extracting(Link::reservableKbps).containsExactly(2_500L, 500_000L);
+        assertThat(network.links()).extracting(Link::capacityKbps).containsExactly(4_167L, 1_000_000L);
+        NetworkFile.writeWorkload(network, file);
+        assertThat(NetworkFile.readWorkload(file).links()).isEqualTo(network.links());
+        NetworkFile.write(network, file);
+        assertThat(NetworkFile.read(file).links()).isEqualTo(network.links());
     }
 
     @Test
@@ -66,6 +82,7 @@ class NetworkFileTest {
             "latency_us": 120    | "latency_us": "120"           | links[0]: latency_us="120"
             "latency_us": 120    | "latency": 120                | links[0]: latency_us is missing
             "capacity_mbps": 2.5 | "capacity_mbps": 0            | links[0]: capacity_mbps=0
+            "a_port": 1          | "reservable_mbps": 1001       | links[1]: reservable_mbps=1001; expected at most
             "b": "s1"            | "b": "s9"                     | link l2: b="s9"
             "b": "s1"            | "b": "n2"                     | link l2: b="n2"
             "id": "l2"           | "id": "l1"                    | link id="l1" is not unique

@@ -134,7 +134,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
                     break;
                 }
                 loadsKbps[wire.index()] += monitor.getBandwidthKbps(active);
-                if (loadsKbps[wire.index()] > wire.link().capacityKbps()) {
+                if (loadsKbps[wire.index()] > wire.link().reservableKbps()) {
                     throw new Violation(
                             NO_OVERLOAD,
                             "active paths put %d kbps on link %s from %s, whose capacity is %d kbps"
@@ -142,7 +142,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
                                             loadsKbps[wire.index()],
                                             wire,
                                             wire.from(),
-                                            wire.link().capacityKbps()));
+                                            wire.link().reservableKbps()));
                 }
             }
         }

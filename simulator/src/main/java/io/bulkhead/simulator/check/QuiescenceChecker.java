@@ -283,7 +283,7 @@ public final class QuiescenceChecker {
     /** Returns what all paths but those of {@code excluded} leave on each wire. A refused flow counts with a bound. */
     private long[] computeResiduals(@Nullable FlowMonitor excluded, boolean usesLowerBound) {
         long[] residualsKbps = fabric.getWires().stream()
-                .mapToLong(wire -> wire.link().capacityKbps())
+                .mapToLong(wire -> wire.link().reservableKbps())
                 .toArray();
         for (FlowMonitor monitor : checker.getMonitors()) {
             FlowSpec spec = monitor.history.getLatestSpec();

@@ -54,7 +54,8 @@ public final class LegInspector {
                 .setLatencyUs(leg.getLatencyUs())
                 .addAllSharedSrlgs(Ints.asList(graph.getSharedSrlgs(leg)));
         for (int link : leg.getLinks()) {
-            if (context.interior.router.getLedger().getResidualKbps(link) < 0) {
+            if (context.interior.router.getLedger().getResidualKbps(link)
+                    < graph.getCapacityKbps(link) - graph.getToleratedKbps(link)) {
                 // The ID of a leg is a keyed hash, so it names no interior link.
                 Leg opaque = graph.createLeg(graph.getFromSwitch(link), new int[] {link}, Leg.NO_EXIT_PORT);
                 properties.addBottlenecksBuilder().setId(opaque.getId()).setAvailableKbps(getAvailableKbps(link));
@@ -72,7 +73,7 @@ public final class LegInspector {
 
     private long[] subtractLocalPaths() {
         long[] remainingKbps = new long[2 * graph.getLinkCount()];
-        Arrays.setAll(remainingKbps, graph::getCapacityKbps);
+        Arrays.setAll(remainingKbps, graph::getToleratedKbps);
         // The parent still counts the paths that a flow is leaving.
         flows.getFlows().stream()
                 .filter(flow -> flow.retiringPaths.isEmpty())

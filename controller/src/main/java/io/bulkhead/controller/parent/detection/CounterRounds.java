@@ -161,7 +161,7 @@ final class CounterRounds {
         for (int link = 0; state.needsPing && !child.isRegion && link < topology.getLinkCount(); link++) {
             int exit = topology.findExit(child.number, link);
             if (exit >= 0) {
-                request.addExitPorts(link).addExitCapacitiesKbps(topology.getCapacityKbps(exit));
+                request.addExitPorts(link).addExitCapacitiesKbps(topology.getLineRateKbps(exit));
             }
         }
         for (Route route : state.routesByLabel.values()) {

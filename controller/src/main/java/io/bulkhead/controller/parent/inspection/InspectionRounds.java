@@ -8,6 +8,7 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.operations.PathPart;
 import io.bulkhead.controller.parent.operations.RegionQueries;
+import io.bulkhead.model.network.LinkCapacities;
 import io.bulkhead.protocol.Bottleneck;
 import io.bulkhead.protocol.Inspection;
 import io.bulkhead.protocol.InspectionReply;
@@ -168,10 +169,9 @@ final class InspectionRounds {
                 latencyUs += topology.getLatencyUs(link);
                 srlgs.addAll(topology.getLink(link >> 1).getSharedSrlgsList());
                 // A group that has lost state may count both a flow's logged path and its retained hops.
-                if (!parent.counters().isRecovering()
-                        && parent.ledger().getReservedKbps(link) > topology.getCapacityKbps(link)) {
-                    joined.addBottlenecks(
-                            createBottleneck(BoundaryTopology.NO_DOMAIN, link, topology.getCapacityKbps(link)));
+                long toleratedKbps = LinkCapacities.getToleratedKbps(topology.getLink(link >> 1));
+                if (!parent.counters().isRecovering() && parent.ledger().getReservedKbps(link) > toleratedKbps) {
+                    joined.addBottlenecks(createBottleneck(BoundaryTopology.NO_DOMAIN, link, toleratedKbps));
                 }
             }
         }
