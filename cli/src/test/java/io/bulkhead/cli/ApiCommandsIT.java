@@ -58,9 +58,12 @@ final class ApiCommandsIT {
                 .contains("flow f1 has the same");
         assertThat(runApiCommand(1, "flow delete f1 --if-revision 999")).contains("412");
 
-        assertThat(runApiCommand(0, "flow put f1 --port 1 --max-latency-us 50000" + PUT_OPTIONS))
+        assertThat(runApiCommand(1, "flow put f1 --port 1 --max-latency-us 50000" + PUT_OPTIONS))
+                .contains("would change its max_latency_us", "--replace");
+        assertThat(runApiCommand(0, "flow put f1 --replace --port 1 --max-latency-us 50000" + PUT_OPTIONS))
                 .contains("revision");
-        runApiCommand(0, "flow delete f1");
+        runApiCommand(0, "flow put f1 --port 1 --max-latency-us 50000" + PUT_OPTIONS);
+        assertThat(runApiCommand(0, "flow delete f1")).contains("Deleted f1");
 
         assertThat(runApiCommand(0, "flow history f1"))
                 .containsSubsequence("refused", "latency_bound", "installed", "west");

@@ -35,6 +35,8 @@ final class ScriptedGatewayTest {
     private static final String PUT =
             "flow put f1 --source a --destination b --protocol udp --port 1 --bandwidth-kbps 1 --max-latency-us 1";
     private static final String ACCEPTED = "{'results': [{'id': 'f1', 'status': 202, 'revision': 7}]}";
+    private static final String CONFLICT =
+            "{'results': [{'id': 'f1', 'status': 412, 'problem': {'status': 412, 'detail': 'at revision 3'}}]}";
 
     /** By path: the next responses, of which the last repeats. Any other path gets 404. */
     private final Map<String, List<String>> responses = new ConcurrentHashMap<>();
@@ -143,19 +145,58 @@ final class ScriptedGatewayTest {
     }
 
     @Test
+    void putReplacesNoFlowUnlessAsked() {
+        setResponses("/v1/flows/f1", createFlow("f1", "installed", 5));
+        setResponses("/v1/flows:batch", CONFLICT, ACCEPTED);
+
+        Result result = runCommand(PUT);
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.output()).contains("would change its priority", "--replace or --if-revision 3");
+        assertThat(listBatches()).singleElement().asString().contains("\"if_revision\":0");
+        assertThat(runCommand(PUT + " --replace").exitCode()).isZero();
+        assertThat(listBatches()).last().asString().doesNotContain("\"if_revision\":0");
+    }
+
+    @Test
+    void deleteReportsWhetherFlowHasStopped() {
+        setResponses("/v1/flows/f1", createDeletingFlow("f1"));
+        Result pending = runCommand("flow delete f1 --wait 1ms");
+        assertThat(pending.exitCode()).isEqualTo(4);
+        assertThat(pending.output()).contains("may still forward").doesNotContain("Deleted");
+        assertThat(runCommand("flow delete f1").exitCode()).isEqualTo(4);
+        assertThat(runCommand("flow delete f1 --wait 0s").exitCode()).isZero();
+
+        setResponses("/v1/flows/f1", createFlow("f1", "installed", 0));
+        assertThat(runCommand("flow delete f1").output()).contains("has put the flow again");
+
+        setResponses("/v1/flows/f1", "truncated");
+        assertThat(runCommand("flow delete f1").output()).contains("stored at revision 7, but its outcome is unknown");
+
+        responses.remove("/v1/flows/f1");
+        assertThat(runCommand("flow delete f1")).isEqualTo(new Result(0, "Deleted f1 at revision 7\n"));
+    }
+
+    @Test
+    void importReportsRefusedFlowByDefault() throws IOException {
+        setResponses("/v1/flows", createPage(createFlow("f1", "refused", 0)));
+
+        Result result = runCommand("flow import " + writeSheet());
+
+        assertThat(result.exitCode()).isEqualTo(3);
+        assertThat(result.output()).contains("1 refused");
+    }
+
+    @Test
     void importKeepsRuleOfFlowThatIsCreatedMeanwhile() throws IOException {
-        setResponses("/v1/flows", createPage(), createPage(createFlow("f1", "pending", 5)));
-        setResponses(
-                "/v1/flows:batch",
-                ACCEPTED,
-                "{'results': [{'id': 'f1', 'status': 412, 'problem': {'status': 412, 'detail': 'at revision 3'}}]}",
-                ACCEPTED);
+        setResponses("/v1/flows", createPage(), createPage(createFlow("f1", "installed", 5)));
+        setResponses("/v1/flows:batch", ACCEPTED, CONFLICT, ACCEPTED);
 
         Result result = runCommand("flow import " + writeSheet());
 
         assertThat(result.exitCode()).as(result.output()).isZero();
         assertThat(requests).anyMatch(request -> request.contains("\"if_revision\":0"));
-        assertThat(requests).last().asString().contains("\"priority\":5", "\"if_revision\":3");
+        assertThat(listBatches()).last().asString().contains("\"priority\":5", "\"if_revision\":3");
     }
 
     @Test
@@ -164,7 +205,7 @@ final class ScriptedGatewayTest {
 
         runCommand("flow import " + writeSheet());
 
-        assertThat(requests).last().asString().contains("\"priority\":0", "\"if_revision\":0");
+        assertThat(listBatches()).last().asString().contains("\"priority\":0", "\"if_revision\":0");
     }
 
     @Test
@@ -206,7 +247,13 @@ final class ScriptedGatewayTest {
                 "id,source,destination,protocol,port,bandwidth_kbps,max_latency_us,exclude_domains\nf1,a,b,udp,1,2,1,mid\n");
 
         assertThat(runCommand("flow import " + sheet).output()).doesNotContain("nothing was imported");
-        assertThat(requests).last().asString().contains("POST /v1/flows:batch", "mid");
+        assertThat(listBatches()).last().asString().contains("mid");
+    }
+
+    private List<String> listBatches() {
+        return requests.stream()
+                .filter(request -> request.startsWith("POST /v1/flows:batch"))
+                .toList();
     }
 
     private Path writeSheet() throws IOException {

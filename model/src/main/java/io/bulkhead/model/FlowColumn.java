@@ -34,8 +34,8 @@ record FlowColumn(FlowField field, int exponent) {
             Map.entry("pinned", Pattern.compile("pinn|^pin$")));
 
     static @Nullable FlowColumn findColumn(String heading) {
-        // kBps and MBps count bytes.
-        return heading.contains("Bps") || heading.startsWith(COMMENT_PREFIX)
+        // kBps and MB/s count bytes.
+        return heading.contains("Bps") || heading.contains("B/") || heading.startsWith(COMMENT_PREFIX)
                 ? null
                 : BY_HEADING.get(normalizeHeading(heading));
     }
@@ -51,6 +51,15 @@ record FlowColumn(FlowField field, int exponent) {
             }
         }
         return null;
+    }
+
+    /** Returns the other headings of {@code field}, to append to its name in an error. */
+    static String describeUnits(FlowField field) {
+        return switch (field.getName()) {
+            case "bandwidth_kbps" -> " (or Bandwidth with kbit/s, Mbit/s or Gbit/s, also written kbps or kb/s)";
+            case "max_latency_us" -> " (or Max latency with us or ms)";
+            default -> "";
+        };
     }
 
     /** Returns {@code cell} in the field's unit. */
@@ -75,7 +84,7 @@ record FlowColumn(FlowField field, int exponent) {
             if (field.getName().equals("max_latency_us")) {
                 columns.put("maxlatencyms", new FlowColumn(field, 3));
             } else if (field.getName().equals("bandwidth_kbps")) {
-                Map.of("kbits", 0, "mbps", 3, "mbits", 3, "gbps", 6, "gbits", 6)
+                Map.of("kbits", 0, "kbs", 0, "mbps", 3, "mbits", 3, "mbs", 3, "gbps", 6, "gbits", 6, "gbs", 6)
                         .forEach((unit, exponent) -> columns.put("bandwidth" + unit, new FlowColumn(field, exponent)));
             }
         }

@@ -1,19 +1,25 @@
 package io.bulkhead.model;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.io.input.SequenceReader;
 
 /** Flows as CSV, including the forms in which spreadsheets save it. */
 final class FlowCsv {
@@ -24,7 +30,10 @@ final class FlowCsv {
     private static final Pattern DIVERSITY_LIST =
             Pattern.compile("(?i)(link|node|srlg|domain)([|,;\\s]+(link|node|srlg|domain)){0,3}");
 
-    private record Header(int lineIndex, String delimiter) {}
+    /** A title has hardly a valid cell in these columns, and a flow with a typing error still has several. */
+    private static final Set<String> TYPED_FIELDS = Set.of("protocol", "port", "bandwidth_kbps", "max_latency_us");
+
+    private record Header(List<String> linesAbove, String line, String delimiter) {}
 
     private final FlowSheet sheet = new FlowSheet();
     private final Map<Integer, FlowColumn> columnsByIndex = new LinkedHashMap<>();
@@ -34,8 +43,8 @@ final class FlowCsv {
 
     private FlowCsv() {}
 
-    static FlowSheet parseSheet(List<String> lines) throws IOException {
-        return new FlowCsv().readRows(lines, findHeader(lines));
+    static FlowSheet parseSheet(BufferedReader reader, boolean hasFinalLineEnd) throws IOException {
+        return new FlowCsv().readRows(findHeader(reader), reader, hasFinalLineEnd);
     }
 
     /** Every cell is an ID, a number or a keyword, so none can start a spreadsheet formula. */
@@ -55,43 +64,91 @@ final class FlowCsv {
     }
 
     /** The header is the first line that names three fields; the character between them is the delimiter. */
-    private static Header findHeader(List<String> lines) throws IOException {
-        for (int index = 0; index < Math.min(lines.size(), MAX_HEADER_LINE_NUMBER); index++) {
+    private static Header findHeader(BufferedReader reader) throws IOException {
+        List<String> linesAbove = new ArrayList<>();
+        for (String line = reader.readLine();
+                line != null && linesAbove.size() < MAX_HEADER_LINE_NUMBER;
+                line = reader.readLine()) {
             for (String delimiter : DELIMITERS) {
-                long fieldCount = Arrays.stream(lines.get(index).split(Pattern.quote(delimiter), -1))
+                long fieldCount = Arrays.stream(line.split(Pattern.quote(delimiter), -1))
                         .filter(cell -> FlowColumn.findColumn(cell) != null)
                         .count();
                 if (fieldCount >= 3) {
-                    return new Header(index, delimiter);
+                    return new Header(linesAbove, line, delimiter);
                 }
             }
+            linesAbove.add(line);
         }
         throw new IOException("no header in the first " + MAX_HEADER_LINE_NUMBER + " lines; expected the columns "
                 + FlowField.describeFields() + ", separated by commas, semicolons or tabs");
     }
 
-    private FlowSheet readRows(List<String> lines, Header header) throws IOException {
+    /** {@code reader} is at the line after the header. */
+    private FlowSheet readRows(Header header, Reader reader, boolean hasFinalLineEnd) throws IOException {
         CSVFormat format = CSVFormat.RFC4180
                 .builder()
                 .setDelimiter(header.delimiter())
                 .setIgnoreSurroundingSpaces(true)
                 .get();
-        long lineNumber = header.lineIndex() + 1L;
+        int skippedLineCount = header.linesAbove().size();
+        long lineNumber = skippedLineCount + 1L;
         try (CSVParser parser =
-                CSVParser.parse(String.join("\n", lines.subList(header.lineIndex(), lines.size())), format)) {
-            for (CSVRecord record : parser) {
-                List<String> cells = record.stream().map(FlowCsv::stripCell).toList();
+                CSVParser.parse(new SequenceReader(new StringReader(header.line() + "\n"), reader), format)) {
+            for (Iterator<CSVRecord> records = parser.iterator(); records.hasNext(); ) {
+                List<String> cells = stripCells(records.next());
+                long rowLineNumber = lineNumber;
+                lineNumber = skippedLineCount + parser.getCurrentLineNumber() + 1;
                 if (headings.isEmpty()) {
-                    readHeader(lineNumber, cells);
+                    readHeader(rowLineNumber, cells);
+                    rejectFlowsAbove(header, format);
                 } else if (!cells.equals(headings) && !cells.stream().allMatch(String::isEmpty)) {
-                    readRow(lineNumber, cells);
+                    if (!hasFinalLineEnd && cells.size() < headings.size() && !records.hasNext()) {
+                        sheet.addError(
+                                rowLineNumber,
+                                "the last row has " + cells.size() + " of " + headings.size()
+                                        + " cells and no line end, so the file may be truncated; end the row if it is complete");
+                    } else {
+                        readRow(rowLineNumber, cells);
+                    }
                 }
-                lineNumber = header.lineIndex() + parser.getCurrentLineNumber() + 1;
             }
         } catch (UncheckedIOException e) {
             sheet.addError(lineNumber, "a quoted cell is not closed, or has text after its closing quote");
         }
         return sheet;
+    }
+
+    /** Sorting a sheet together with its header puts flows above it, which must not pass for a title. */
+    private void rejectFlowsAbove(Header header, CSVFormat format) throws IOException {
+        CSVFormat lenientFormat =
+                format.builder().setLenientEof(true).setTrailingData(true).get();
+        for (int index = 0; index < header.linesAbove().size(); index++) {
+            try (CSVParser parser = CSVParser.parse(header.linesAbove().get(index), lenientFormat)) {
+                if (parser.stream().anyMatch(record -> countTypedCells(stripCells(record)) >= 2)) {
+                    sheet.addError(
+                            index + 1,
+                            "this flow is above the header, which is on line "
+                                    + (header.linesAbove().size() + 1) + "; move the header to the top");
+                }
+            }
+        }
+    }
+
+    private long countTypedCells(List<String> cells) {
+        return columnsByIndex.entrySet().stream()
+                .filter(entry -> entry.getKey() < cells.size()
+                        && TYPED_FIELDS.contains(entry.getValue().field().getName())
+                        && isValidCell(entry.getValue(), cells.get(entry.getKey())))
+                .count();
+    }
+
+    private static boolean isValidCell(FlowColumn column, String cell) {
+        try {
+            readCell(FlowSpec.newBuilder(), column, cell);
+            return true;
+        } catch (InvalidFieldException e) {
+            return false;
+        }
     }
 
     private void readHeader(long lineNumber, List<String> cells) throws IOException {
@@ -111,7 +168,8 @@ final class FlowCsv {
         }
         for (FlowField field : absentFields) {
             if (field.isRequired()) {
-                throw new IOException("line " + lineNumber + ": the header lacks column " + field.getName());
+                throw new IOException("line " + lineNumber + ": the header lacks column " + field.getName()
+                        + FlowColumn.describeUnits(field));
             }
         }
         List<String> misspellings = new ArrayList<>();
@@ -188,7 +246,9 @@ final class FlowCsv {
         }
     }
 
-    private static String stripCell(String cell) {
-        return SURROUNDING_SPACE.matcher(cell).replaceAll("");
+    private static List<String> stripCells(CSVRecord record) {
+        return record.stream()
+                .map(cell -> SURROUNDING_SPACE.matcher(cell).replaceAll(""))
+                .toList();
     }
 }

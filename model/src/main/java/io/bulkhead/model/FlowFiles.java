@@ -8,16 +8,17 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.protobuf.ByteString;
+import java.io.BufferedReader;
 import java.io.BufferedWriter;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -32,6 +33,7 @@ import java.util.UUID;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.BoundedInputStream;
 
 /** Reads and writes files of flows. The name selects the format; a {@code .gz} suffix adds gzip. */
 public final class FlowFiles {
@@ -50,17 +52,21 @@ public final class FlowFiles {
     /** The longest flow, with 256 excluded domains, takes 18 KiB. */
     private static final int MAX_LINE_BYTES = 1 << 20;
 
+    private static final String NOT_UTF8_MESSAGE = "the content is not UTF-8 text; save it as \"CSV UTF-8\"";
+    private static final ByteString LINE_FEED = ByteString.copyFromUtf8("\n");
+    private static final ByteString CARRIAGE_RETURN = ByteString.copyFromUtf8("\r");
+
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .addModule(FlowSpecJson.createModule())
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
-    /** Rejects an oversized line before it fills the heap. */
-    private static final class LineLengthCheck extends FilterInputStream {
+    /** Rejects an oversized line before it fills the heap, and UTF-16, which can be valid UTF-8. */
+    private static final class LineCheck extends FilterInputStream {
         private int lineBytes;
 
-        LineLengthCheck(InputStream input) {
+        LineCheck(InputStream input) {
             super(input);
         }
 
@@ -68,6 +74,9 @@ public final class FlowFiles {
         public int read(byte[] buffer, int offset, int length) throws IOException {
             int readCount = super.read(buffer, offset, length);
             for (int index = offset; index < offset + readCount; index++) {
+                if (buffer[index] == 0) {
+                    throw new IOException(NOT_UTF8_MESSAGE);
+                }
                 lineBytes = buffer[index] == '\n' || buffer[index] == '\r' ? 0 : lineBytes + 1;
                 if (lineBytes > MAX_LINE_BYTES) {
                     throw new IOException("a line exceeds " + (MAX_LINE_BYTES >> 20) + " MiB");
@@ -100,27 +109,21 @@ public final class FlowFiles {
     }
 
     public static FlowSheet readSheet(InputStream input, Format format) throws IOException {
-        byte[] bytes = new LineLengthCheck(
-                        BOMInputStream.builder().setInputStream(input).get())
-                .readNBytes(MAX_FILE_BYTES + 1);
-        if (bytes.length > MAX_FILE_BYTES) {
+        // A rope needs no second copy while it grows, so the limit applies before the heap is full.
+        ByteString content = ByteString.readFrom(BoundedInputStream.builder()
+                .setInputStream(new LineCheck(
+                        BOMInputStream.builder().setInputStream(input).get()))
+                .setMaxCount(MAX_FILE_BYTES + 1L)
+                .get());
+        if (content.size() > MAX_FILE_BYTES) {
             throw new IOException("the content exceeds " + (MAX_FILE_BYTES >> 20) + " MiB");
         }
-        List<String> lines = decodeText(bytes).lines().toList();
-        return format == Format.CSV ? FlowCsv.parseSheet(lines) : parseJsonLines(lines);
-    }
-
-    private static String decodeText(byte[] bytes) throws IOException {
-        String message = "the content is not UTF-8 text; save it as \"CSV UTF-8\"";
-        try {
-            String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-            // UTF-16 without a byte order mark can be valid UTF-8.
-            if (text.indexOf('\0') >= 0) {
-                throw new IOException(message);
-            }
-            return text;
-        } catch (CharacterCodingException e) {
-            throw new IOException(message, e);
+        if (!content.isValidUtf8()) {
+            throw new IOException(NOT_UTF8_MESSAGE);
+        }
+        try (BufferedReader reader = new BufferedReader(new InputStreamReader(content.newInput(), UTF_8))) {
+            boolean hasFinalLineEnd = content.endsWith(LINE_FEED) || content.endsWith(CARRIAGE_RETURN);
+            return format == Format.CSV ? FlowCsv.parseSheet(reader, hasFinalLineEnd) : parseJsonLines(reader);
         }
     }
 
@@ -196,10 +199,10 @@ public final class FlowFiles {
         writer.flush();
     }
 
-    private static FlowSheet parseJsonLines(List<String> lines) {
+    private static FlowSheet parseJsonLines(BufferedReader reader) throws IOException {
         FlowSheet sheet = new FlowSheet();
         long lineNumber = 0;
-        for (String line : lines) {
+        for (String line = reader.readLine(); line != null; line = reader.readLine()) {
             lineNumber++;
             try {
                 if (!line.isBlank()) {

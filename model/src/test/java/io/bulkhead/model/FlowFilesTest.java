@@ -60,6 +60,8 @@ class FlowFilesTest {
                 HEADER.replace("max_latency_us", "Max latency (µs)") + ROW,
                 HEADER.replace("max_latency_us", "Max latency (ms)") + ROW.replace("20000", "20"),
                 HEADER.replace("bandwidth_kbps", "Bandwidth [kbit/s]") + ROW,
+                HEADER.replace("bandwidth_kbps", "Bandwidth (kb/s)") + ROW,
+                "Exported,2027-01-09,by,operations,3\n" + clean.strip(),
                 HEADER.replace("bandwidth_kbps", "Bandwidth (Mbps)") + ROW.replace("256", "\"0,256\""),
                 "# Why this priority," + HEADER + "protection," + ROW,
                 "Flows of \"north, 2027\n\n,,,\n" + HEADER + "\n,,,,\n" + ROW + HEADER,
@@ -75,6 +77,25 @@ class FlowFilesTest {
 
         assertThat(sheet.getErrors()).isEmpty();
         assertThat(sheet.getRows()).extracting(FlowSheet.Row::spec).containsExactly(SPEC);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a1,a,b,udp,1,2,3", "\"a1\",\"a\",\"b\",\"UDP\",\"1\",\"2\",\"3\"", "a1,a,b,upd,1,fast,3"})
+    void rejectsFlowAboveHeader(String line) throws IOException {
+        FlowSheet sheet = parseSheet("Title\n" + line + "\n" + HEADER + ROW, Format.CSV);
+
+        assertThat(sheet.getErrors())
+                .singleElement()
+                .asString()
+                .startsWith("line 2: this flow is above the header, which is on line 3");
+    }
+
+    @Test
+    void rejectsTruncatedLastRow() throws IOException {
+        FlowSheet sheet = parseSheet(HEADER + "f0,a,b,udp,1,2,3\n" + ROW.substring(0, ROW.indexOf("00,6")), Format.CSV);
+
+        assertThat(sheet.getRows()).extracting(row -> row.spec().getId()).containsExactly("f0");
+        assertThat(sheet.getErrors()).singleElement().asString().startsWith("line 3: the last row has 7 of 10 cells");
     }
 
     @Test
@@ -193,13 +214,15 @@ class FlowFilesTest {
                 .asString()
                 .contains("'1.500'", "ambiguous");
         assertThatThrownBy(() -> parseSheet(HEADER.replace("_kbps", " (MBps)"), Format.CSV))
-                .hasMessage("line 1: the header lacks column bandwidth_kbps");
+                .hasMessageStartingWith("line 1: the header lacks column bandwidth_kbps (or Bandwidth with kbit/s");
+        assertThatThrownBy(() -> parseSheet(HEADER.replace("_kbps", " (MB/s)"), Format.CSV))
+                .hasMessageStartingWith("line 1: the header lacks column bandwidth_kbps");
     }
 
     @Test
     void clearsOnlyRulesThatRowNames() throws IOException {
         FlowSpec stored = SPEC.toBuilder().setBidirectional(true).build();
-        FlowSheet.Row shortRow = parseSheet(HEADER + "f1,pmu-17,pdc-1,udp,4713,256,20000,6,", Format.CSV)
+        FlowSheet.Row shortRow = parseSheet(HEADER + "f1,pmu-17,pdc-1,udp,4713,256,20000,6,\n", Format.CSV)
                 .getRows()
                 .get(0);
         FlowSheet.Row jsonRow = parseSheet(JSON_LINE.replace("}", ",\"bidirectional\":false}"), Format.JSONL)
@@ -241,7 +264,7 @@ class FlowFilesTest {
         assertThatThrownBy(() -> parseSheet(HEADER + "x".repeat(2 << 20), Format.CSV))
                 .hasMessage("a line exceeds 1 MiB");
         assertThatThrownBy(() -> parseSheet(HEADER.replace("_us", ""), Format.CSV))
-                .hasMessage("line 1: the header lacks column max_latency_us");
+                .hasMessage("line 1: the header lacks column max_latency_us (or Max latency with us or ms)");
         assertThatThrownBy(() -> FlowFiles.readSheet(new ByteArrayInputStream(HEADER.getBytes(UTF_16)), Format.CSV))
                 .hasMessageContaining("not UTF-8");
     }

@@ -77,10 +77,11 @@ final class FlowImportCommand extends ApiCommand {
     @Option(
             names = "--wait",
             paramLabel = "DURATION",
+            defaultValue = "2m",
             converter = DurationConverter.class,
             description =
-                    "Wait up to this long until no imported flow is pending. Exits with 3 if one is refused, and otherwise with 4 if one is still pending.")
-    private @Nullable Duration waitTimeout;
+                    "Wait up to this long until no imported flow is pending (default: ${DEFAULT-VALUE}). Exits with 3 if one is refused, and otherwise with 4 if one is still pending.")
+    private Duration waitTimeout;
 
     private final List<RowError> errors = new ArrayList<>();
     private final Map<String, StoredFlow> storedFlows = new HashMap<>();
@@ -110,8 +111,7 @@ final class FlowImportCommand extends ApiCommand {
         List<Row> validRows = validateRows(client, sheet.getRows());
         List<Row> importedRows =
                 !dryRun && (errors.isEmpty() || skipInvalid) ? importRows(client, validRows) : List.of();
-        States states =
-                waitTimeout == null || importedRows.isEmpty() ? null : awaitStates(client, importedRows, waitTimeout);
+        States states = importedRows.isEmpty() ? null : awaitStates(client, importedRows, waitTimeout);
 
         errors.sort(Comparator.comparingLong(RowError::lineNumber));
         Difference difference = dryRun ? compareRows(validRows) : null;
@@ -127,12 +127,7 @@ final class FlowImportCommand extends ApiCommand {
         if (!errors.isEmpty()) {
             return 1;
         }
-        if (states != null && states.refused() > 0) {
-            return FlowPutCommand.REFUSED_EXIT_CODE;
-        }
-        return states != null && states.pending() > 0 && !Duration.ZERO.equals(waitTimeout)
-                ? FlowPutCommand.PENDING_EXIT_CODE
-                : 0;
+        return states == null ? 0 : ExitCodes.selectExitCode(states.refused() > 0, states.pending() > 0, waitTimeout);
     }
 
     private void loadStoredFlows(BulkheadClient client) throws IOException {

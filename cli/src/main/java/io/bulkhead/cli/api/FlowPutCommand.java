@@ -1,5 +1,7 @@
 package io.bulkhead.cli.api;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.bulkhead.client.ApiException;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Change;
 import io.bulkhead.client.Flow;
@@ -7,6 +9,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,18 +18,18 @@ import picocli.CommandLine.Option;
 @Command(
         name = "put",
         description =
-                "Create or replace a flow, and show the result. Exits with 3 if it is refused, and with 4 if it is still pending after the wait.")
+                "Create a flow, or replace it with --replace, and show the result. Exits with 3 if it is refused, and with 4 if it is still pending after the wait.")
 final class FlowPutCommand extends ApiCommand {
-    static final int REFUSED_EXIT_CODE = 3;
-    static final int PENDING_EXIT_CODE = 4;
-
     @Mixin
     private FlowSpecOptions specOptions;
+
+    @Option(names = "--replace", description = "Replace a stored flow. It loses each rule that the options omit.")
+    private boolean replace;
 
     @Option(
             names = "--if-revision",
             paramLabel = "N",
-            description = "Only if the flow has this revision; 0 if it is new.")
+            description = "Replace the flow only if it has this revision; 0 if it is new.")
     private @Nullable Long expectedRevision;
 
     @Option(
@@ -40,7 +43,9 @@ final class FlowPutCommand extends ApiCommand {
     @Override
     protected int execute(BulkheadClient client) throws IOException {
         FlowSpec spec = specOptions.createSpec();
-        long revision = client.submitChange(Change.createPut(spec).withExpectedRevision(expectedRevision));
+        long revision = replace || expectedRevision != null
+                ? client.submitChange(Change.createPut(spec).withExpectedRevision(expectedRevision))
+                : createFlow(client, spec);
         Flow flow;
         try {
             flow = client.getFlow(spec.getId(), waitTimeout);
@@ -51,9 +56,29 @@ final class FlowPutCommand extends ApiCommand {
                     e);
         }
         printResult(flow, () -> FlowText.describeFlow(flow).forEach(this::printLine));
-        if (flow.state() == FlowState.PENDING && !waitTimeout.isZero()) {
-            return PENDING_EXIT_CODE;
+        return ExitCodes.selectExitCode(
+                flow.state() == FlowState.REFUSED, flow.state() == FlowState.PENDING, waitTimeout);
+    }
+
+    /** Returns the flow's revision. An equal stored flow is no error, so that a script can run again. */
+    private static long createFlow(BulkheadClient client, FlowSpec spec) throws IOException {
+        try {
+            return client.submitChange(Change.createPut(spec).withExpectedRevision(0L));
+        } catch (ApiException e) {
+            if (e.getProblem().status() != 412) {
+                throw e;
+            }
         }
-        return flow.state() == FlowState.REFUSED ? REFUSED_EXIT_CODE : 0;
+        Flow stored = client.getFlow(spec.getId(), Duration.ZERO);
+        List<String> changedFields = FlowSpec.getDescriptor().getFields().stream()
+                .filter(field -> !stored.spec().getField(field).equals(spec.getField(field)))
+                .map(FieldDescriptor::getName)
+                .toList();
+        if (!changedFields.isEmpty()) {
+            throw new IOException("flow " + spec.getId() + " exists, and this would change its "
+                    + String.join(", ", changedFields) + "; pass --replace or --if-revision " + stored.revision());
+        }
+        // The condition fails if another client has changed or deleted the flow since it was read.
+        return client.submitChange(Change.createPut(spec).withExpectedRevision(stored.revision()));
     }
 }

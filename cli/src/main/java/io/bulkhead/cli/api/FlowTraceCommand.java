@@ -28,7 +28,7 @@ final class FlowTraceCommand extends ApiCommand {
         });
         boolean isLost =
                 paths.valueStream().anyMatch(path -> path.path("probe").asText().equals("lost"));
-        return paths.isEmpty() || isLost ? FlowPutCommand.REFUSED_EXIT_CODE : 0;
+        return paths.isEmpty() || isLost ? ExitCodes.REFUSED_EXIT_CODE : 0;
     }
 
     private void printPath(JsonNode path) {

@@ -42,7 +42,7 @@ public final class WhatIfCommand {
                             + FlowText.formatPath(ApiJson.MAPPER.convertValue(path, Flow.Path.class)));
                 }
             });
-            return isPlaced ? 0 : FlowPutCommand.REFUSED_EXIT_CODE;
+            return isPlaced ? 0 : ExitCodes.REFUSED_EXIT_CODE;
         }
     }
 
@@ -66,7 +66,7 @@ public final class WhatIfCommand {
                 degraded.forEach(id -> printLine("degraded  " + id.asText()));
             });
             cut.path("unanswered_domains").forEach(domain -> printMessage(describeUnansweredDomain(domain.asText())));
-            return stranded.isEmpty() ? 0 : FlowPutCommand.REFUSED_EXIT_CODE;
+            return stranded.isEmpty() ? 0 : ExitCodes.REFUSED_EXIT_CODE;
         }
     }
 }
