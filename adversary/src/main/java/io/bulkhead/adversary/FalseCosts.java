@@ -4,10 +4,9 @@ import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.InspectionReply;
-import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
-import io.bulkhead.protocol.ReserveReply;
+import io.bulkhead.protocol.allocation.ReserveReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +40,7 @@ final class FalseCosts implements Tactic {
         if (lie == null || !lie.falsifiesCosts()) {
             return commands;
         }
-        for (Reserve reserve : commands.getReservesList()) {
+        for (Reserve reserve : ReserveReader.listReserves(commands)) {
             requestedTerminals.put(
                     reserve.getRequestId(),
                     reserve.getRequest().getSidesList().stream()
@@ -65,15 +64,13 @@ final class FalseCosts implements Tactic {
             lowered.setCosts(lowerCosts(lie));
         }
         lowered.getInspectionRepliesBuilderList().forEach(InspectionReply.Builder::clearLegs);
-        for (ReserveReply.Builder reply : lowered.getRepliesBuilderList()) {
-            List<Integer> terminals = requestedTerminals.remove(reply.getRequestId());
-            LegAnswer.Builder answer = reply.getAnswerBuilder();
+        return BatchEdits.editAnswers(lowered.build(), (answer, requestId) -> {
+            List<Integer> terminals = requestedTerminals.remove(requestId);
             for (int index = 0; terminals != null && index < answer.getLegsCount(); index++) {
                 answer.getLegsBuilder(index)
                         .setLatencyUs(computeLatencyUs(lie, terminals.get(2 * index), terminals.get(2 * index + 1)));
             }
-        }
-        return lowered.build();
+        });
     }
 
     @Override

@@ -6,7 +6,6 @@ import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.Report;
-import io.bulkhead.protocol.Reserve;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -22,13 +21,11 @@ final class Forgeries {
 
     /** Makes the real controller find legs whatever their latency and bandwidth. */
     static Commands relaxReserves(Commands commands) {
-        Commands.Builder relaxed = commands.toBuilder();
-        for (Reserve.Builder reserve : relaxed.getReservesBuilderList()) {
+        return BatchEdits.editReserves(commands, reserve -> {
             LegRequest.Builder request = reserve.getRequestBuilder().setBandwidthKbps(1);
             request.getSidesBuilderList()
                     .forEach(side -> side.setTargetUs(1_000_000).setLimitUs(1_000_000));
-        }
-        return relaxed.build();
+        });
     }
 
     /** Adds ports that are up, corroborate each other, and reach every real port at no cost. */

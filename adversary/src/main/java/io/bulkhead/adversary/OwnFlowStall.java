@@ -3,11 +3,13 @@ package io.bulkhead.adversary;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.ReplyBatch;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
-import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.protocol.SideRequest;
+import io.bulkhead.protocol.allocation.ReserveReader;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -45,7 +47,7 @@ final class OwnFlowStall implements Tactic {
     public Commands rewriteCommands(Commands commands, @Nullable Lie lie, long nowNs) {
         commands.getHopsList().forEach(this::recordHop);
         if (isActive(lie)) {
-            for (Reserve reserve : commands.getReservesList()) {
+            for (Reserve reserve : ReserveReader.listReserves(commands)) {
                 if (reserve.getRequest().getSidesList().stream().anyMatch(OwnFlowStall::endsAtEndpoint)) {
                     stalledRequestIds.add(reserve.getRequestId());
                 }
@@ -63,15 +65,16 @@ final class OwnFlowStall implements Tactic {
         if (stalledRequestIds.isEmpty()) {
             return report;
         }
-        Report.Builder immediate = report.toBuilder().clearReplies();
-        Report.Builder delayed = Report.newBuilder();
-        for (ReserveReply reply : report.getRepliesList()) {
-            (stalledRequestIds.remove(reply.getRequestId()) ? delayed : immediate).addReplies(reply);
+        Report immediate = BatchEdits.filterReplies(report, id -> !stalledRequestIds.contains(id));
+        List<ReplyBatch> delayed =
+                BatchEdits.filterReplies(report, stalledRequestIds::remove).getRepliesList();
+        if (!delayed.isEmpty()) {
+            replies.addAction(
+                    nowNs,
+                    () -> parent.accept(
+                            Report.newBuilder().addAllReplies(delayed).build()));
         }
-        if (delayed.getRepliesCount() > 0) {
-            replies.addAction(nowNs, () -> parent.accept(delayed.build()));
-        }
-        return immediate.build();
+        return immediate;
     }
 
     @Override

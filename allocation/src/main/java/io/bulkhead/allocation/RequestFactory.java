@@ -110,10 +110,7 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
                 }
             }
         }
-        LegRequest built = plan.createRequest(request);
-        // The size is memoized. Here the request is in the cache, and in the thread that encodes it, it is not.
-        int unused = built.getSerializedSize();
-        return new Step.DomainRequest(plan.domain, built);
+        return new Step.DomainRequest(plan.domain, plan.createRequest(request));
     }
 
     static LegCredit.Builder createCredit(PathRecord path, long legId) {

@@ -4,6 +4,7 @@ import io.bulkhead.model.Refusal;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.allocation.PackedRequest;
 import io.bulkhead.routing.InvalidClaimException;
 import java.util.BitSet;
 import java.util.List;
@@ -24,7 +25,11 @@ public sealed interface Step {
     @SuppressWarnings("ArrayRecordComponent") // Steps are consumed, never compared.
     record Ask(int[] directedLinks, List<DomainRequest> requests, BitSet domains) implements Step {}
 
-    record DomainRequest(int domain, LegRequest request) {}
+    record DomainRequest(int domain, LegRequest request, PackedRequest packed) {
+        public DomainRequest(int domain, LegRequest request) {
+            this(domain, request, new PackedRequest(request));
+        }
+    }
 
     /** Only from {@link Negotiation#advanceBriefly}: {@code search} can take 100 ms, and returns any other step. */
     record Deferred(Supplier<Step> search) implements Step {}

@@ -21,6 +21,8 @@ import io.bulkhead.protocol.Probe;
 import io.bulkhead.protocol.Ready;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.allocation.ReplyWriter;
+import io.bulkhead.protocol.allocation.ReserveReader;
 import io.bulkhead.routing.InteriorGraph;
 import io.bulkhead.routing.InteriorRouter;
 import io.bulkhead.routing.Leg;
@@ -154,14 +156,13 @@ final class WarmUpChild implements Connection<ParentMessage> {
         }
         commands.getIngressesList().forEach(this::adoptPaths);
         commands.getPlansList().forEach(this::applyPlanCommand);
-        for (Reserve reserve : commands.getReservesList()) {
+        ReplyWriter replies = new ReplyWriter();
+        for (Reserve reserve : ReserveReader.listReserves(commands)) {
             LegOffer offer = router.answerRequest(reserve.getRequest(), null, null, legs::get);
             offer.legs().forEach(leg -> legs.put(leg.getId(), leg));
-            report.addRepliesBuilder()
-                    .setFlowKey(reserve.getFlowKey())
-                    .setRequestId(reserve.getRequestId())
-                    .setAnswer(offer.answer());
+            replies.addReply(reserve.getRequestId(), offer.answer());
         }
+        replies.drainTo(report);
         for (Probe probe : commands.getProbesList()) {
             destinationsByLabel.getOrDefault(probe.getRouteLabel(), this).report.addReceivedProbes(probe.getNonce());
         }

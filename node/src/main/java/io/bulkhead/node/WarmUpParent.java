@@ -22,10 +22,13 @@ import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.Probe;
+import io.bulkhead.protocol.ReplyBatch;
 import io.bulkhead.protocol.Reserve;
-import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.protocol.SideRequest;
 import io.bulkhead.protocol.Welcome;
+import io.bulkhead.protocol.allocation.ReplyReader;
+import io.bulkhead.protocol.allocation.ReserveWriter;
+import io.bulkhead.routing.RepairRanks;
 import io.bulkhead.routing.Terminal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -50,6 +53,7 @@ final class WarmUpParent implements Connection<ChildMessage> {
     private final Long2ObjectMap<IngressStatus> statuses = new Long2ObjectOpenHashMap<>();
     private final Map<Integer, Long> tokensByPort = new HashMap<>();
     private final List<Hop> hops = new ArrayList<>();
+    private final List<Reserve> unsentReserves = new ArrayList<>();
     private @Nullable WarmUpPlan plan;
     private Commands.Builder outbox = Commands.newBuilder();
     private long sequence;
@@ -71,11 +75,13 @@ final class WarmUpParent implements Connection<ChildMessage> {
     /** Delivers the commands that have accumulated. Messages are encoded and decoded, as on a real connection. */
     void sendCommands(PeerHandler<ParentMessage, ChildMessage> child) throws InvalidProtocolBufferException {
         outbox.setSequence(++sequence)
+                .setReserves(ReserveWriter.packReserves(unsentReserves))
                 .setCounterRequest(
                         CounterRequest.newBuilder().setRound(sequence).setIsSweep(true))
                 .setAwaited(outbox.getReleasedHoldsCount() > 0);
         byte[] bytes = ParentMessage.newBuilder().setCommands(outbox).build().toByteArray();
         outbox = Commands.newBuilder();
+        unsentReserves.clear();
         child.onMessage(this, ParentMessage.parseFrom(bytes));
     }
 
@@ -99,7 +105,8 @@ final class WarmUpParent implements Connection<ChildMessage> {
         plan = new WarmUpPlan(sequence);
         outbox.addPlans(plan.createOpening(port, random.nextInt(1 + inventory.getSharedSrlgsCount())));
         reserves.values()
-                .forEach(reserve -> outbox.addReserves(reserve.toBuilder().setPlan(sequence)));
+                .forEach(reserve ->
+                        unsentReserves.add(reserve.toBuilder().setPlan(sequence).build()));
     }
 
     void activatePlan() {
@@ -152,10 +159,14 @@ final class WarmUpParent implements Connection<ChildMessage> {
                 request.addFixedLegIds(previous.getId());
             }
         }
-        Reserve reserve =
-                Reserve.newBuilder().setFlowKey(flowKey).setRequest(request).build();
+        Reserve reserve = Reserve.newBuilder()
+                .setFlowKey(flowKey)
+                .setRequestId(flowKey)
+                .setRank(random.nextInt(RepairRanks.COUNT + 1))
+                .setRequest(request)
+                .build();
         reserves.put(flowKey, reserve);
-        outbox.addReserves(reserve);
+        unsentReserves.add(reserve);
     }
 
     @Override
@@ -168,10 +179,12 @@ final class WarmUpParent implements Connection<ChildMessage> {
         if (plan != null && message.getReport().getPlansList().stream().anyMatch(PlanReport::hasReady)) {
             outbox.addPlans(plan.createGo());
         }
-        for (ReserveReply reply : message.getReport().getRepliesList()) {
-            if (reply.getAnswer().getLegsCount() > 0) {
-                installLegs((int) reply.getFlowKey(), reply.getAnswer().getLegsList());
-            }
+        for (ReplyBatch replies : message.getReport().getRepliesList()) {
+            ReplyReader.readReplies(replies, (answer, flowKey) -> {
+                if (answer.getLegsCount() > 0) {
+                    installLegs((int) flowKey, answer.getLegsList());
+                }
+            });
         }
     }
 

@@ -14,8 +14,8 @@ import io.bulkhead.protocol.HeldLeg;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.PortStatus;
+import io.bulkhead.protocol.ReplyBatch;
 import io.bulkhead.protocol.Report;
-import io.bulkhead.protocol.ReserveReply;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -89,9 +89,11 @@ public final class BoundaryFilter {
             }
         }
         for (int index = 0; index < report.getRepliesCount(); index++) {
-            ReserveReply reply = report.getReplies(index);
-            if (hasUnknownElement(reply.getAnswer())) {
-                filtered.setReplies(index, reply.toBuilder().setAnswer(filterAnswer(reply.getAnswer())));
+            ReplyBatch batch = report.getReplies(index);
+            for (int answer = 0; answer < batch.getAnswersCount(); answer++) {
+                if (hasUnknownElement(batch.getAnswers(answer))) {
+                    filtered.getRepliesBuilder(index).setAnswers(answer, filterAnswer(batch.getAnswers(answer)));
+                }
             }
         }
         return filtered.build();

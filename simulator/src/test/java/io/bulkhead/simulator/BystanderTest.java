@@ -5,6 +5,7 @@ import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import io.bulkhead.adversary.BatchEdits;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
@@ -202,9 +203,10 @@ class BystanderTest {
     void ceilingOfContractBoundsTheSumOfLegs() {
         ChainFixture fixture = new ChainFixture("200 a x e", "200 b x f", "2000 b c f");
         fixture.liar.getScript("x").commandFilter = commands -> {
-            Commands.Builder relaxed = commands.toBuilder();
-            relaxed.getReservesBuilderList()
-                    .forEach(reserve -> reserve.getRequestBuilder().setBandwidthKbps(1));
+            Commands.Builder relaxed =
+                    BatchEdits.editReserves(
+                            commands, reserve -> reserve.getRequestBuilder().setBandwidthKbps(1))
+                            .toBuilder();
             relaxed.getHopsBuilderList().forEach(hop -> hop.setRateKbps(Math.min(1, hop.getRateKbps())));
             return relaxed.build();
         };

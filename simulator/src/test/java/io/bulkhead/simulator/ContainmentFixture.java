@@ -4,6 +4,7 @@ import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
+import io.bulkhead.adversary.BatchEdits;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
@@ -143,21 +144,20 @@ final class ContainmentFixture {
                     .addAllPortLatenciesUs(Collections.nCopies(report.getCosts().getPortLatenciesUsCount(), 1));
         }
         lowered.getRepliesBuilderList()
-                .forEach(reply -> reply.getAnswerBuilder().getLegsBuilderList().forEach(leg -> leg.setLatencyUs(1)));
+                .forEach(batch -> batch.getAnswersBuilderList().stream()
+                        .flatMap(answer -> answer.getLegsBuilderList().stream())
+                        .forEach(leg -> leg.setLatencyUs(1)));
         lowered.getInspectionRepliesBuilderList().forEach(InspectionReply.Builder::clearLegs);
         return lowered;
     }
 
     /** Makes the domain find legs whatever their latency, as it must to confirm false costs. */
     void ignoreLatencyLimits(String domainId) {
-        compromiseDomain(domainId).commandFilter = commands -> {
-            var relaxed = commands.toBuilder();
-            relaxed.getReservesBuilderList()
-                    .forEach(reserve -> reserve.getRequestBuilder()
-                            .getSidesBuilderList()
-                            .forEach(side -> side.setTargetUs(1_000_000).setLimitUs(1_000_000)));
-            return relaxed.build();
-        };
+        compromiseDomain(domainId).commandFilter = commands -> BatchEdits.editReserves(
+                commands,
+                reserve -> reserve.getRequestBuilder()
+                        .getSidesBuilderList()
+                        .forEach(side -> side.setTargetUs(1_000_000).setLimitUs(1_000_000)));
     }
 
     /** Drops every frame on the matching wires, except probes. */

@@ -5,6 +5,7 @@ import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.adversary.BatchEdits;
 import io.bulkhead.controller.domain.NeighbourMessage;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
@@ -144,11 +145,11 @@ class ContainmentTest {
                 .setCorrection(CostCorrection.newBuilder().addAlternatives(CostAlternative.getDefaultInstance()))
                 .build();
         liar.reportFilter = report -> {
-            report.getRepliesList()
-                    .forEach(reply -> fixture.scheduler.schedule(
+            BatchEdits.editAnswers(report, (answer, requestId) -> answer.clear().mergeFrom(rejection))
+                    .getRepliesList()
+                    .forEach(replies -> fixture.scheduler.schedule(
                             900 * MILLISECOND_NS,
-                            () -> liar.sendReport(Report.newBuilder()
-                                    .addReplies(reply.toBuilder().setAnswer(rejection)))));
+                            () -> liar.sendReport(Report.newBuilder().addReplies(replies))));
             return report.toBuilder().clearReplies().build();
         };
         fixture.putFlow(FLOW, 2_500);

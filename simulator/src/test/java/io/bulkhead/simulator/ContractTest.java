@@ -5,6 +5,7 @@ import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.bulkhead.adversary.BatchEdits;
 import io.bulkhead.adversary.Behavior;
 import io.bulkhead.adversary.Lie;
 import io.bulkhead.model.FlowSpec;
@@ -78,9 +79,10 @@ class ContractTest {
                 new Network(wide.domains(), wide.switches(), links, wide.endpoints()),
                 hasRegions ? SHARED_REGION : Map.of());
         fixture.compromiseDomain("b").commandFilter = commands -> {
-            var relaxed = commands.toBuilder();
-            relaxed.getReservesBuilderList()
-                    .forEach(reserve -> reserve.getRequestBuilder().setBandwidthKbps(1));
+            var relaxed =
+                    BatchEdits.editReserves(
+                            commands, reserve -> reserve.getRequestBuilder().setBandwidthKbps(1))
+                            .toBuilder();
             relaxed.getHopsBuilderList().forEach(hop -> hop.setRateKbps(Math.min(1, hop.getRateKbps())));
             return relaxed.build();
         };

@@ -213,8 +213,9 @@ class FalseRefusalTest {
             fixture.liar.getScript("x").reportFilter = report -> {
                 Report.Builder forged = report.toBuilder();
                 forged.getRepliesBuilderList()
-                        .forEach(reply ->
-                                reply.getAnswerBuilder().getLegsBuilderList().forEach(leg -> leg.addSharedSrlgs(0)));
+                        .forEach(batch -> batch.getAnswersBuilderList().stream()
+                                .flatMap(answer -> answer.getLegsBuilderList().stream())
+                                .forEach(leg -> leg.addSharedSrlgs(0)));
                 return forged.build();
             };
         }

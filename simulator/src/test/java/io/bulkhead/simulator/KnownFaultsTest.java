@@ -17,6 +17,8 @@ import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.SideRequest;
+import io.bulkhead.protocol.allocation.ReserveReader;
+import io.bulkhead.protocol.allocation.ReserveWriter;
 import io.bulkhead.simulator.cluster.CommandFilter;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Group.Fault;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -134,7 +137,9 @@ class KnownFaultsTest {
         CommandFilter corrupter = new CommandFilter((domainId, commands) -> commands.toBuilder()
                 .addHops(0, Hop.newBuilder().setRouteLabel(DataPlane.MAX_LABEL).setRateKbps(1))
                 .addIngresses(0, Ingress.newBuilder().setFlowKey(unknownKey).setEpoch(1))
-                .addReserves(0, invalidReserve)
+                .setReserves(ReserveWriter.packReserves(
+                        Stream.concat(Stream.of(invalidReserve), ReserveReader.listReserves(commands).stream())
+                                .toList()))
                 .build());
         Simulation simulation = startWithFlow(corrupter);
         cutBranch(simulation, "b");

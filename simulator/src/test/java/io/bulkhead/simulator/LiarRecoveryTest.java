@@ -15,9 +15,10 @@ import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.ReplyBatch;
 import io.bulkhead.protocol.Report;
-import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.protocol.SetQuarantine;
+import io.bulkhead.protocol.allocation.ReserveReader;
 import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
@@ -266,9 +267,9 @@ class LiarRecoveryTest {
     /** The domain must get the Reserves of {@code flowCount} flows before the hop of any, which would overbook its link. */
     private static void deferRepliesUntilFlowCount(Script script, int flowCount) {
         Set<Long> flowKeys = new HashSet<>();
-        List<ReserveReply> deferredReplies = new ArrayList<>();
+        List<ReplyBatch> deferredReplies = new ArrayList<>();
         script.commandFilter = commands -> {
-            commands.getReservesList().stream()
+            ReserveReader.listReserves(commands).stream()
                     .filter(reserve -> reserve.getPlan() == 0)
                     .forEach(reserve -> flowKeys.add(reserve.getFlowKey()));
             return commands;
@@ -292,8 +293,9 @@ class LiarRecoveryTest {
         script.reportFilter = report -> {
             var hidden = report.toBuilder();
             hidden.getRepliesBuilderList()
-                    .forEach(reply ->
-                            reply.getAnswerBuilder().getLegsBuilderList().forEach(leg -> leg.clearSharedSrlgs()));
+                    .forEach(batch -> batch.getAnswersBuilderList().stream()
+                            .flatMap(answer -> answer.getLegsBuilderList().stream())
+                            .forEach(leg -> leg.clearSharedSrlgs()));
             return hidden.build();
         };
         FlowSpec flow =

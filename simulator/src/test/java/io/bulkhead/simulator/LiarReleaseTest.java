@@ -4,11 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.adversary.BatchEdits;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
-import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.ScriptedLiar.Script;
@@ -33,19 +33,14 @@ class LiarReleaseTest {
     void wrongFirstLegIsRepaired() {
         ChainFixture fixture = new ChainFixture("200 a b e", "400 a c e");
         List<Integer> terminals = new ArrayList<>();
-        fixture.liar.getScript("a").commandFilter = commands -> {
-            Commands.Builder changed = commands.toBuilder();
-            changed.getReservesBuilderList()
-                    .forEach(reserve -> reserve.getRequestBuilder()
-                            .getSidesBuilderList()
-                            .forEach(side -> {
-                                if (terminals.isEmpty()) {
-                                    terminals.addAll(side.getTerminalsList());
-                                }
-                                side.clearTerminals().addAllTerminals(terminals);
-                            }));
-            return changed.build();
-        };
+        fixture.liar.getScript("a").commandFilter = commands -> BatchEdits.editReserves(
+                commands,
+                reserve -> reserve.getRequestBuilder().getSidesBuilderList().forEach(side -> {
+                    if (terminals.isEmpty()) {
+                        terminals.addAll(side.getTerminalsList());
+                    }
+                    side.clearTerminals().addAllTerminals(terminals);
+                }));
         fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("b"), 500);
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 500);
         checkState(fixture.getRecord(flow).getState() == FlowState.INSTALLED && !fixture.isForwarding(flow));
@@ -64,12 +59,8 @@ class LiarReleaseTest {
         FlowSpec control = fixture.putFlow(createNodeDiverseFlow(fixture), 1_000);
         checkState(fixture.getRecord(control).getRefusal().getReason() == RefusalReason.NO_DIVERSE_PATH);
         fixture.deleteFlow(control, 1_000);
-        fixture.liar.getScript("b").commandFilter = commands -> {
-            Commands.Builder changed = commands.toBuilder();
-            changed.getReservesBuilderList()
-                    .forEach(reserve -> reserve.getRequestBuilder().clearNodeDisjoint());
-            return changed.build();
-        };
+        fixture.liar.getScript("b").commandFilter = commands -> BatchEdits.editReserves(
+                commands, reserve -> reserve.getRequestBuilder().clearNodeDisjoint());
         FlowSpec flow = fixture.putFlow(createNodeDiverseFlow(fixture), 1_000);
         checkState(fixture.getRecord(flow).getState() == FlowState.INSTALLED);
 
@@ -89,12 +80,8 @@ class LiarReleaseTest {
         FlowSpec control = fixture.putFlow(builder, 1_000);
         checkState(fixture.getRecord(control).getRefusal().getReason() == RefusalReason.NO_DIVERSE_PATH);
         fixture.deleteFlow(control, 1_000);
-        fixture.liar.getScript("middle").commandFilter = commands -> {
-            Commands.Builder changed = commands.toBuilder();
-            changed.getReservesBuilderList()
-                    .forEach(reserve -> reserve.getRequestBuilder().clearDomainDisjoint());
-            return changed.build();
-        };
+        fixture.liar.getScript("middle").commandFilter = commands -> BatchEdits.editReserves(
+                commands, reserve -> reserve.getRequestBuilder().clearDomainDisjoint());
         FlowSpec flow = fixture.putFlow(builder, 1_000);
         checkState(fixture.getRecord(flow).getState() == FlowState.INSTALLED);
 

@@ -8,6 +8,7 @@ import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bulkhead.adversary.BatchEdits;
 import io.bulkhead.adversary.ForwardingDataPlane;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.MeterLimit;
@@ -152,12 +153,8 @@ class MutationTest {
 
     @Test
     void catchesFalseRefusal() {
-        CommandFilter inflatedRequests = new CommandFilter((domainId, commands) -> {
-            Commands.Builder mutated = commands.toBuilder();
-            mutated.getReservesBuilderList()
-                    .forEach(reserve -> reserve.getRequestBuilder().setBandwidthKbps(1_000_000));
-            return mutated.build();
-        });
+        CommandFilter inflatedRequests = new CommandFilter((domainId, commands) -> BatchEdits.editReserves(
+                commands, reserve -> reserve.getRequestBuilder().setBandwidthKbps(1_000_000)));
         assertCaught(inflatedRequests, MutationTest::changePath, Invariant.COMPLETENESS);
     }
 

@@ -41,7 +41,7 @@ class PathChangeTest {
 
         boolean isStartedBy(Commands commands) {
             return switch (this) {
-                case RESERVE -> commands.getReservesCount() > 0;
+                case RESERVE -> commands.hasReserves();
                 case PREPARE -> commands.getHopsList().stream().anyMatch(hop -> hop.getRateKbps() > 0);
                 case VERIFY -> commands.getProbesList().stream().anyMatch(probe -> probe.getNonce() != 0);
                 case COMMIT -> commands.getIngressesList().stream().anyMatch(ingress -> ingress.getPathsCount() > 0);

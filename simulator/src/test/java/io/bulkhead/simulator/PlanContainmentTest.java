@@ -18,6 +18,7 @@ import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.allocation.ReserveReader;
 import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
@@ -252,7 +253,7 @@ class PlanContainmentTest {
         editPlanReports(fixture.liar.getScript("x"), PlanReport.Builder::clearReady);
         List<Reserve> requests = new ArrayList<>();
         fixture.liar.getScript("e").commandFilter = commands -> {
-            requests.addAll(commands.getReservesList());
+            requests.addAll(ReserveReader.listReserves(commands));
             return commands;
         };
 

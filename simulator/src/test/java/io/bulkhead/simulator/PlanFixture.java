@@ -20,6 +20,7 @@ import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.allocation.ReserveReader;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Conditions;
@@ -102,7 +103,7 @@ final class PlanFixture implements DomainWrapper {
     }
 
     private ParentMessage observeCommands(ParentMessage message) {
-        for (Reserve reserve : message.getCommands().getReservesList()) {
+        for (Reserve reserve : ReserveReader.listReserves(message.getCommands())) {
             legRequestCount += reserve.getPlan() == 0 ? 1 : 0;
         }
         for (PlanCommand command : message.getCommands().getPlansList()) {

@@ -3,11 +3,13 @@ package io.bulkhead.simulator;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.adversary.BatchEdits;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.domain.NeighbourMessage;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.allocation.ReserveReader;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.List;
@@ -183,7 +185,7 @@ class RefusalRetryTest {
     private static List<Reserve> recordReserves(ChainFixture fixture, String domain) {
         List<Reserve> reserves = new ArrayList<>();
         fixture.liar.getScript(domain).commandFilter = commands -> {
-            commands.getReservesList().stream()
+            ReserveReader.listReserves(commands).stream()
                     .filter(reserve -> reserve.getPlan() == 0)
                     .forEach(reserves::add);
             return commands;
@@ -194,12 +196,8 @@ class RefusalRetryTest {
     /** Without conditions, each notice is a reason to retry every flow. */
     private static void disableConditions(ChainFixture fixture) {
         for (String domain : List.of("a", "e")) {
-            fixture.liar.getScript(domain).commandFilter = commands -> {
-                var builder = commands.toBuilder();
-                builder.getReservesBuilderList()
-                        .forEach(reserve -> reserve.getRequestBuilder().setNeedsConditions(false));
-                return builder.build();
-            };
+            fixture.liar.getScript(domain).commandFilter = commands -> BatchEdits.editReserves(
+                    commands, reserve -> reserve.getRequestBuilder().setNeedsConditions(false));
         }
     }
 

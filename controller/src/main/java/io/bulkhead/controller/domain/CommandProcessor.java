@@ -23,8 +23,10 @@ import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.Reserve;
-import io.bulkhead.protocol.ReserveReply;
+import io.bulkhead.protocol.allocation.ReserveReader;
+import io.bulkhead.routing.RepairRanks;
 import io.bulkhead.routing.Terminal;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a session's queued Commands, a bounded amount in each step. */
 final class CommandProcessor {
@@ -41,8 +43,11 @@ final class CommandProcessor {
     private final PlanTable plans;
     private final Measurements measurements;
 
-    /** The index of the next Reserve of the first queued Commands, or -1 if that has not been started. */
-    private int reserveIndex = -1;
+    /** The requests of the first queued Commands, or null if that has not been started. */
+    private @Nullable ReserveReader reserves;
+
+    private int[] reserveOrder = {};
+    private int answeredCount;
 
     CommandProcessor(
             DomainContext context,
@@ -62,7 +67,7 @@ final class CommandProcessor {
     }
 
     void onSessionEnded() {
-        reserveIndex = -1;
+        reserves = null;
     }
 
     /** Returns whether Commands remain. */
@@ -70,17 +75,19 @@ final class CommandProcessor {
         int budget = context.settings.maxReservesPerStep() * RESERVE_COST;
         while (budget > 0 && !session.getQueuedCommands().isEmpty()) {
             Commands commands = session.getQueuedCommands().element();
-            if (reserveIndex < 0) {
+            if (reserves == null) {
+                reserves = new ReserveReader(commands.getReserves());
+                reserveOrder = reserves.sortByRank();
                 applyChanges(commands, nowNs);
-                context.pipeline.recordStormEvents(countUpdateEvents(commands), nowNs);
+                context.pipeline.recordStormEvents(countUpdateEvents(commands, reserves), nowNs);
                 budget -= 1 + commands.getRemovedFlowsCount() + commands.getHopsCount() + commands.getIngressesCount();
-                reserveIndex = 0;
+                answeredCount = 0;
             }
-            for (; budget > 0 && reserveIndex < commands.getReservesCount(); budget -= RESERVE_COST) {
-                answerReserve(commands.getReserves(reserveIndex++));
+            for (; budget > 0 && answeredCount < reserveOrder.length; budget -= RESERVE_COST) {
+                answerReserve(reserves.createReserve(reserveOrder[answeredCount++]));
             }
-            if (reserveIndex == commands.getReservesCount()) {
-                reserveIndex = -1;
+            if (answeredCount == reserveOrder.length) {
+                reserves = null;
                 session.getQueuedCommands().remove();
                 measurements.applyCommands(commands);
                 commands.getInspectionsList().forEach(this::answerInspection);
@@ -91,9 +98,10 @@ final class CommandProcessor {
     }
 
     /** Planning and trials must not make real updates wait as they do in a storm. */
-    private static int countUpdateEvents(Commands commands) {
+    private static int countUpdateEvents(Commands commands, ReserveReader reserves) {
         int count = commands.getIngressesCount();
-        for (Reserve reserve : commands.getReservesList()) {
+        for (int index = 0; index < reserves.getCount(); index++) {
+            Reserve reserve = reserves.getTemplate(index);
             count += reserve.getPlan() == 0 && !reserve.getDryRun() ? 1 : 0;
         }
         for (Hop hop : commands.getHopsList()) {
@@ -151,8 +159,8 @@ final class CommandProcessor {
     }
 
     private void answerReserve(Reserve reserve) {
-        if (reserve.hasRepairRank()) {
-            localRouter.routeYieldingFlows(reserve.getRepairRank());
+        if (reserve.getRank() < RepairRanks.COUNT) {
+            localRouter.routeYieldingFlows(reserve.getRank());
         } else if (reserve.getPlan() == 0 && !reserve.getDryRun()) {
             localRouter.routeAllYieldingFlows();
         }
@@ -165,11 +173,7 @@ final class CommandProcessor {
         if (reserve.getDryRun()) {
             context.holds.releaseDirections(reserve);
         }
-        context.reports.addReply(ReserveReply.newBuilder()
-                .setFlowKey(reserve.getFlowKey())
-                .setRequestId(reserve.getRequestId())
-                .setAnswer(answer)
-                .build());
+        context.reports.addReply(reserve.getRequestId(), answer);
     }
 
     private static boolean startsAtEndpoint(LegRequest request) {

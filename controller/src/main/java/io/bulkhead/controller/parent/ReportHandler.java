@@ -18,6 +18,7 @@ import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.PortStatus;
+import io.bulkhead.protocol.ReplyBatch;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.routing.InvalidClaimException;
 import java.util.ArrayList;
@@ -102,7 +103,11 @@ public final class ReportHandler {
         report.getUnconfirmedRoutesList().stream()
                 .distinct()
                 .forEach(label -> handleUnconfirmedRoute(child, label, nowNs));
-        report.getRepliesList().forEach(reply -> context.rounds().onReply(child.number, reply));
+        for (ReplyBatch replies : report.getRepliesList()) {
+            if (!context.rounds().onReplies(child.number, replies)) {
+                trust.quarantine(child.number, InvalidClaimException.MALFORMED, "the columns of replies do not match");
+            }
+        }
         report.getIngressesList().forEach(status -> handleIngressStatus(child, status, nowNs));
         for (BrokenPath broken : report.getBrokenPathsList()) {
             Flow flow = flows.findByKey(broken.getFlowKey());

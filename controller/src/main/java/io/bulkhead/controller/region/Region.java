@@ -27,6 +27,7 @@ import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.UplinkRecord;
+import io.bulkhead.protocol.allocation.ReserveReader;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.InvalidClaimException;
@@ -182,7 +183,7 @@ public final class Region implements Uplink.Child {
         commands.getPreparedHoldsList().forEach(holds::keepFirstLegs);
         // A region has no overlays, so it answers a what-if from its real ledger.
         planner.conditions.applyCommands(commands);
-        commands.getReservesList()
+        ReserveReader.listReserves(commands)
                 .forEach(reserve -> planner.addRequest(
                         reserve.getPlan() == 0
                                 ? reserve

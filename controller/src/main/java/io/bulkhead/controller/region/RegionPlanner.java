@@ -19,7 +19,6 @@ import io.bulkhead.controller.uplink.ConditionTable;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Reserve;
-import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.routing.RepairRanks;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -468,10 +467,8 @@ final class RegionPlanner {
                 .setDryRun(isDryRun)
                 .setIsPinned(request.reserve.getIsPinned())
                 .addAllPinnedLegIds(request.confinement.childLegIds())
-                .setExcludesImpairedLinks(request.reserve.getExcludesImpairedLinks());
-        if (request.reserve.hasRepairRank()) {
-            template.setRepairRank(request.reserve.getRepairRank());
-        }
+                .setExcludesImpairedLinks(request.reserve.getExcludesImpairedLinks())
+                .setRank(request.reserve.getRank());
         request.round = context.rounds()
                 .beginRound(template, ask.requests(), (round, lastDomain) -> onAnswered(request, round), nowNs);
     }
@@ -480,8 +477,7 @@ final class RegionPlanner {
     private boolean followsOwnRepair(Request request) {
         return context.failures()
                 .getYieldingRepairs()
-                .beginParentRequest(
-                        request.reserve.hasRepairRank() ? request.reserve.getRepairRank() : RepairRanks.COUNT);
+                .beginParentRequest(Math.min(request.reserve.getRank(), RepairRanks.COUNT));
     }
 
     /** Returns false, and keeps the earlier links, if {@code links} no longer have room. */
@@ -515,12 +511,10 @@ final class RegionPlanner {
             }
             holds.recordLatencies(answered.answer());
         }
-        report.editAwaited()
-                .addReplies(ReserveReply.newBuilder()
-                        .setFlowKey(reserve.getFlowKey())
-                        .setRequestId(reserve.getRequestId())
-                        .setAnswer(Objects.requireNonNull(request.negotiation)
-                                .addConditions(answered.answer(), cut -> addCondition(cut, request.topologyVersion))));
+        report.addReply(
+                reserve.getRequestId(),
+                Objects.requireNonNull(request.negotiation)
+                        .addConditions(answered.answer(), cut -> addCondition(cut, request.topologyVersion)));
     }
 
     private long addCondition(Cut cut, long topologyVersion) {

@@ -2,9 +2,11 @@ package io.bulkhead.controller.region;
 
 import io.bulkhead.controller.CounterBuffer;
 import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.ProbeCommitment;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.allocation.ReplyWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -22,6 +24,7 @@ final class UpwardReport {
     private Int2ObjectMap<PortStatus> ports = new Int2ObjectLinkedOpenHashMap<>();
     private Long2ObjectMap<IngressStatus> statuses = new Long2ObjectLinkedOpenHashMap<>();
     private final CounterBuffer counters = new CounterBuffer();
+    private final ReplyWriter replies = new ReplyWriter();
     private boolean isEmpty = true;
     private boolean isAwaited;
 
@@ -43,6 +46,11 @@ final class UpwardReport {
     Report.Builder editBackground() {
         isEmpty = false;
         return report;
+    }
+
+    void addReply(long requestId, LegAnswer answer) {
+        editAwaited();
+        replies.addReply(requestId, answer);
     }
 
     void addFailedRoute(int label) {
@@ -108,6 +116,7 @@ final class UpwardReport {
                 .addAllPorts(ports.values())
                 .addAllIngresses(statuses.values());
         counters.addTo(taken);
+        replies.drainTo(taken);
         clear();
         return taken;
     }
@@ -123,6 +132,7 @@ final class UpwardReport {
         ports = new Int2ObjectLinkedOpenHashMap<>();
         statuses = new Long2ObjectLinkedOpenHashMap<>();
         counters.clear();
+        replies.clear();
         isEmpty = true;
         isAwaited = false;
     }

@@ -32,6 +32,8 @@ import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.SideRequest;
 import io.bulkhead.protocol.Welcome;
+import io.bulkhead.protocol.allocation.ReserveWriter;
+import io.bulkhead.routing.RepairRanks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -231,8 +233,12 @@ public final class DomainFixture {
                     .setLimitUs(10_000));
         }
         send(Commands.newBuilder()
-                .addReserves(Reserve.newBuilder().setFlowKey(flowKey).setRequest(request)));
-        return getLast(collect(Report::getRepliesList)).getAnswer().getLegsList().stream()
+                .setReserves(ReserveWriter.packReserves(List.of(Reserve.newBuilder()
+                        .setFlowKey(flowKey)
+                        .setRank(RepairRanks.COUNT)
+                        .setRequest(request)
+                        .build()))));
+        return getLast(collect(Report::getRepliesList)).getAnswers(0).getLegsList().stream()
                 .map(HeldLeg::getId)
                 .toList();
     }

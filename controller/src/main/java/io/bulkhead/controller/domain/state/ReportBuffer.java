@@ -5,10 +5,11 @@ import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.InspectionReply;
+import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.ProbeCommitment;
 import io.bulkhead.protocol.Report;
-import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.protocol.RouteCounters;
+import io.bulkhead.protocol.allocation.ReplyWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -24,7 +25,7 @@ import java.util.TreeMap;
 public final class ReportBuffer {
     private static final int MAX_PROBE_COUNT = 1 << 16;
 
-    private final List<ReserveReply> replies = new ArrayList<>();
+    private final ReplyWriter replies = new ReplyWriter();
     private final List<InspectionReply> inspectionReplies = new ArrayList<>();
     private final List<BrokenPath> brokenPaths = new ArrayList<>();
     private final IntArrayList unusableRoutes = new IntArrayList();
@@ -42,8 +43,8 @@ public final class ReportBuffer {
     private final Map<Long, Boolean> conditionStates = new TreeMap<>();
     private int unblockedBandwidths;
 
-    public void addReply(ReserveReply reply) {
-        replies.add(reply);
+    public void addReply(long requestId, LegAnswer answer) {
+        replies.addReply(requestId, answer);
     }
 
     public void addInspectionReply(InspectionReply reply) {
@@ -154,8 +155,8 @@ public final class ReportBuffer {
     }
 
     public void drainTo(Report.Builder report) {
-        report.addAllReplies(replies)
-                .addAllInspectionReplies(inspectionReplies)
+        replies.drainTo(report);
+        report.addAllInspectionReplies(inspectionReplies)
                 .addAllBrokenPaths(brokenPaths)
                 .addAllProbeCommitments(commitments)
                 .addAllIngresses(statuses.values())

@@ -2,8 +2,11 @@ package io.bulkhead.controller.parent.child;
 
 import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.ReplyBatch;
 import io.bulkhead.protocol.Reserve;
-import io.bulkhead.protocol.ReserveReply;
+import io.bulkhead.protocol.allocation.ReplyReader;
+import io.bulkhead.protocol.allocation.ReserveWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -51,7 +54,7 @@ public final class ReserveRounds {
      */
     public Round beginRound(
             Reserve.Builder template, List<Step.DomainRequest> requests, Round.Listener listener, long nowNs) {
-        template.setRequestId(++lastRequestId);
+        ReserveWriter.Header header = new ReserveWriter.Header(template.setRequestId(++lastRequestId));
         requestCount += requests.size();
         if (openBatch == null) {
             openBatch = new Batch(lastRequestId, nowNs, new RoundBatch());
@@ -60,8 +63,8 @@ public final class ReserveRounds {
         for (Step.DomainRequest request : requests) {
             openBatch.rounds().addDomain(request.domain());
             Objects.requireNonNull(children.findSession(request.domain()))
-                    .getOutbox()
-                    .addReserves(template.setRequest(request.request()));
+                    .getReserves()
+                    .addRequest(header, request.packed());
         }
         return openBatch.rounds().closeRound(listener);
     }
@@ -75,10 +78,15 @@ public final class ReserveRounds {
         }
     }
 
-    public void onReply(int domain, ReserveReply reply) {
-        Batch batch = findBatch(reply.getRequestId());
+    /** Returns false if {@code replies} is malformed. */
+    public boolean onReplies(int domain, ReplyBatch replies) {
+        return ReplyReader.readReplies(replies, (answer, requestId) -> onReply(domain, requestId, answer));
+    }
+
+    private void onReply(int domain, long requestId, LegAnswer answer) {
+        Batch batch = findBatch(requestId);
         if (batch != null) {
-            batch.rounds().addAnswer((int) (reply.getRequestId() - batch.firstRequestId()), domain, reply.getAnswer());
+            batch.rounds().addAnswer((int) (requestId - batch.firstRequestId()), domain, answer);
             if (batch.rounds().isAnswered()) {
                 batchesByFirstId.remove(batch.firstRequestId());
             }

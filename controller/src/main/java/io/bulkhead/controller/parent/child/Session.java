@@ -7,6 +7,7 @@ import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PartialAcknowledgement;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.allocation.ReserveWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -50,6 +51,7 @@ public final class Session {
     private final NavigableMap<Long, PartialListener> partialListeners = new TreeMap<>();
     private final LongArrayFIFOQueue unappliedSendTimesNs = new LongArrayFIFOQueue();
     private Commands.@Nullable Builder outbox;
+    private @Nullable ReserveWriter reserves;
 
     /** The send times of the latest Commands. The Welcome counts as sequence 0. */
     private final LongArrayFIFOQueue recentSendTimesNs = new LongArrayFIFOQueue();
@@ -76,6 +78,14 @@ public final class Session {
             outbox = Commands.newBuilder().setSequence(sentSequence + 1);
         }
         return outbox;
+    }
+
+    /** Returns the batch of requests in this step's Commands. */
+    ReserveWriter getReserves() {
+        if (reserves == null) {
+            reserves = new ReserveWriter();
+        }
+        return reserves;
     }
 
     /** Runs {@code action} once the child has applied this step's commands; never, if the session ends first. */
@@ -117,6 +127,10 @@ public final class Session {
     }
 
     public void sendOutbox(long logPosition, long nowNs) {
+        if (reserves != null) {
+            getOutbox().setReserves(reserves.buildBatch());
+            reserves = null;
+        }
         if (outbox == null && nowNs - lastSentNs < HEARTBEAT_INTERVAL_NS) {
             return;
         }

@@ -12,6 +12,7 @@ import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.protocol.Reserve;
+import io.bulkhead.routing.RepairRanks;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -192,8 +193,8 @@ public final class Negotiator<T extends Attempt> {
                 .setDryRun(attempt.isDryRun)
                 .setPlan(attempt.planId)
                 .setIsPinned(attempt.isPinned)
-                .setExcludesImpairedLinks(attempt.excludesImpairedLinks);
-        attempt.repairRank.ifPresent(template::setRepairRank);
+                .setExcludesImpairedLinks(attempt.excludesImpairedLinks)
+                .setRank(attempt.repairRank.orElse(RepairRanks.COUNT));
         attempt.pinnedLegIds.forEach(template::addPinnedLegIds);
         attempt.roundStartNs = nowNs;
         attempt.round = parent.rounds()

@@ -1,0 +1,112 @@
+package io.bulkhead.protocol.allocation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.HeldLeg;
+import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.ReplyBatch;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.ReserveBatch;
+import io.bulkhead.protocol.SideRequest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class BatchCodecTest {
+    private static Reserve createReserve(int flowKey, int rank, int bandwidthKbps, int sideCount) {
+        LegRequest.Builder request = LegRequest.newBuilder().setBandwidthKbps(bandwidthKbps);
+        for (int side = 0; side < sideCount; side++) {
+            request.addSides(SideRequest.newBuilder()
+                    .addTerminals(2)
+                    .addTerminals(4 + 2 * side)
+                    .setTargetUs(100 * flowKey + side)
+                    .setLimitUs(1_000 * flowKey + side));
+        }
+        return Reserve.newBuilder()
+                .setFlowKey(flowKey)
+                .setRequestId(500 - flowKey)
+                .setRank(rank)
+                .setRequest(request)
+                .build();
+    }
+
+    private static LegAnswer createAnswer(long legId) {
+        return LegAnswer.newBuilder().addLegs(HeldLeg.newBuilder().setId(legId)).build();
+    }
+
+    @Test
+    void requestsThatDifferOnlyInColumnsShareATemplate() {
+        List<Reserve> reserves = List.of(
+                createReserve(1, 3, 64, 1),
+                createReserve(2, 0, 128, 2),
+                createReserve(3, 9, 256, 1),
+                createReserve(4, 9, 256, 1).toBuilder().setDryRun(true).build(),
+                createReserve(5, 1, 512, 2));
+
+        ReserveBatch batch = ReserveWriter.packReserves(reserves);
+
+        assertThat(batch.getTemplatesCount()).isEqualTo(3);
+        assertThat(ReserveReader.listReserves(
+                        Commands.newBuilder().setReserves(batch).build()))
+                .isEqualTo(reserves);
+    }
+
+    @Test
+    void sortsByRankThenBandwidthThenIndex() {
+        ReserveBatch batch = ReserveWriter.packReserves(List.of(
+                createReserve(1, 16, 1, 1),
+                createReserve(2, 2, -1, 1),
+                createReserve(3, 2, 64, 1),
+                createReserve(4, 2, 64, 1),
+                createReserve(5, 0, 9_000, 1)));
+
+        assertThat(new ReserveReader(batch).sortByRank()).containsExactly(4, 2, 3, 1, 0);
+    }
+
+    @Test
+    void repeatedAnswerIsSentOnceForEach32Replies() {
+        Map<Long, LegAnswer> expected = new LinkedHashMap<>();
+        for (long index = 0; index < 100; index++) {
+            expected.put(1_000 + index * 37 % 100, createAnswer(index % 2));
+        }
+        ReplyWriter writer = new ReplyWriter();
+        expected.forEach(writer::addReply);
+        Report.Builder report = Report.newBuilder();
+        writer.drainTo(report);
+
+        Map<Long, LegAnswer> actual = new LinkedHashMap<>();
+        assertThat(ReplyReader.readReplies(report.getReplies(0), (answer, id) -> actual.put(id, answer)))
+                .isTrue();
+        assertThat(actual).containsExactlyEntriesOf(expected);
+        assertThat(report.getReplies(0).getAnswersCount()).isEqualTo(4);
+        assertThat(writer.isEmpty()).isTrue();
+    }
+
+    @Test
+    void malformedBatchYieldsNoReply() {
+        ReplyBatch valid = ReplyBatch.newBuilder()
+                .addAnswers(createAnswer(1))
+                .addRequestIdDeltas(1)
+                .addAnswerIndexes(0)
+                .build();
+        List<ReplyBatch.Builder> batches = List.of(
+                valid.toBuilder().addRequestIdDeltas(1),
+                valid.toBuilder().addAnswerIndexes(0),
+                valid.toBuilder().addRequestIdDeltas(1).addAnswerIndexes(1),
+                valid.toBuilder().addRequestIdDeltas(1).addAnswerIndexes(-1),
+                valid.toBuilder()
+                        .addAllRequestIdDeltas(Collections.nCopies(32, 1L))
+                        .addAllAnswerIndexes(Collections.nCopies(32, 0)));
+        List<LegAnswer> answers = new ArrayList<>();
+
+        assertThat(batches)
+                .noneMatch(batch -> ReplyReader.readReplies(batch.build(), (answer, id) -> answers.add(answer)));
+        assertThat(answers).isEmpty();
+    }
+}
