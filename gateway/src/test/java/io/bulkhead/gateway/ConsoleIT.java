@@ -177,6 +177,7 @@ class ConsoleIT extends GatewayTestBase {
         awaitText("#alarms", MARKUP);
 
         clickButton("Acknowledge");
+        findElement("dialog .primary").click();
 
         awaitText("#alarms", "acknowledged by admin");
         assertThat(browser.findElements(By.tagName("img"))).isEmpty();
@@ -221,6 +222,7 @@ class ConsoleIT extends GatewayTestBase {
                 .setElementCount(1));
         signIn(ADMIN_TOKEN);
         clickButton("Acknowledge");
+        findElement("dialog .primary").click();
         awaitText("#alarms", "acknowledged by admin");
 
         cluster.parent.updateOverview(
@@ -357,18 +359,68 @@ class ConsoleIT extends GatewayTestBase {
     }
 
     @Test
-    void showsThatLinkIsDrainedOrDown() throws Exception {
+    void acknowledgesOnlyTheAlarmThatWasRead() throws Exception {
+        cluster.parent.updateOverview(
+                overview -> overview.addAlarmsBuilder().setKind("link_down").setSubject("first"));
+        signIn(ADMIN_TOKEN);
+        awaitText("#alarms", "first");
+        new Actions(browser).moveToElement(findElement("#alarms button")).perform();
+        cluster.parent.updateOverview(
+                overview -> overview.addAlarmsBuilder().setKind("link_down").setSubject("second"));
+        awaitText("#alarms", "second");
+
+        new Actions(browser).click().perform();
+        awaitText("dialog", "link_down first");
+        cluster.parent.updateOverview(
+                overview -> overview.addAlarmsBuilder().setKind("link_down").setSubject("third"));
+        awaitText("#alarms", "third");
+        findElement("dialog .primary").click();
+
+        awaitText("#alarms", "acknowledged by admin");
+        assertThat(listValues("/v1/alarms", "alarms", "subject")).containsExactly("third", "second", "first");
+        assertThat(listValues("/v1/alarms", "alarms", "state")).containsExactly("raised", "raised", "acknowledged");
+    }
+
+    @Test
+    void showsThatForwardingIsUnknown() throws Exception {
+        List<String> ids = cluster.putFlows(1);
+        cluster.installFlows(ids);
+        cluster.parent.updateFlows(
+                ids,
+                flow -> flow.getHealthBuilder()
+                        .setLevel(FlowHealth.Level.UNKNOWN)
+                        .setCause(FlowHealth.Cause.SOURCE_DOMAIN_UNREACHABLE));
+
+        selectFlow(ids.get(0));
+
+        awaitText("#details", "Forwarding\nunknown");
+        awaitText("#flows", "last confirmed on");
+    }
+
+    @Test
+    void showsLinkAsDrainedOnlyOnceItIsUnused() throws Exception {
+        cluster.send("PUT", "/v1/drains/link/west-core", "{}");
         cluster.parent.updateOverview(overview -> overview.getLinksBuilder(0).setDrained(true));
         signIn(ADMIN_TOKEN);
         selectMapElement("link:west-core");
-        awaitText("#details", "State\ndrained, up");
+        awaitText("#details", "State\ndrain blocked, up");
         assertThat(getMapLabels("edge[?drained]")).isEqualTo("west-core");
+        assertThat(findElement("#console").getText()).doesNotContain("drained");
+
+        // Every drain of the fake parent is blocked.
+        browser.executeScript("""
+                const send = window.fetch;
+                window.restoreFetch = () => window.fetch = send;
+                window.fetch = async (path, options) => path.startsWith("/v1/drains/link/")
+                    ? Response.json({state: "drained"}) : send(path, options);""");
+        awaitText("#details", "State\ndrained, up");
+        browser.executeScript("window.restoreFetch()");
 
         clickButton("Drain");
         findElement("dialog [name=id]").sendKeys("west-core\n");
-        awaitText("#details", "blocked");
+        awaitText("#details", "relay-1");
         cluster.send("DELETE", "/v1/drains/link/west-core", "");
-        awaitText("#details", "drained with an SRLG");
+        awaitText("#details", "one of its SRLGs has a drain");
         cluster.parent.updateOverview(
                 overview -> overview.getLinksBuilder(0).setDrained(false).setState(LinkStatus.State.DOWN));
         awaitText("#details", "State\ndown");
@@ -478,7 +530,8 @@ class ConsoleIT extends GatewayTestBase {
 
         failNextPut(false);
         clickButton("Acknowledge");
-        awaitText("#alarm-error", "not acknowledged");
+        findElement("dialog .primary").click();
+        awaitText("dialog .error", "may still take effect");
     }
 
     @Test

@@ -18,9 +18,35 @@ const createButtonRow = (...buttons) => createElement("div", { className: "butto
 const createList = (title, items) =>
   items.length > 0 ? [createElement("h3", {}, title), createElement("ul", {}, ...items)] : [];
 
-/** A drained element is out of service whatever its state, so that comes first. */
-const createElementState = ({ state, drained }) =>
-  createElement("span", {}, ...(drained ? [createStateLabel("drained"), ", "] : []), createStateLabel(state));
+/** Returns null if `element` has no drain. */
+async function fetchDrain(element) {
+  try {
+    return await callApi("GET", getDrainPath(element));
+  } catch (failure) {
+    if (failure.status !== 404) {
+      throw failure;
+    }
+    return null;
+  }
+}
+
+/**
+ * The topology's `drained` says only that a drain exists. The element is unused once its own drain, or that of one of its
+ * SRLGs, is complete. A drain takes it out of service whatever its state, so that comes first.
+ */
+async function describeElementState(kind, { id, state, drained: hasDrain, srlgs = [] }) {
+  if (!hasDrain) {
+    return createStateLabel(state);
+  }
+  const drains = await Promise.all([{ kind, id }, ...srlgs.map((srlg) => ({ kind: "srlg", id: srlg }))].map(fetchDrain));
+  const drainState = ["drained", "draining", "blocked"].find((candidate) => drains.some((drain) => drain?.state === candidate));
+  const drainLabel = createStateLabel(drainState ?? "unknown");
+  const prefix = drainState === "drained" || drainState === "draining" ? "" : "drain ";
+  return createElement("span", {}, prefix, drainLabel, ", ", createStateLabel(state));
+}
+
+/** `forwarding` is false also for a flow whose switches cannot be asked, and which probably forwards. */
+const describeForwarding = ({ forwarding, health }) => (forwarding ? "yes" : health === "unknown" ? "unknown" : "no");
 
 function describeHistoryEntry(entry) {
   const outcome = entry.reason ? `${entry.reason}: ${entry.detail}` : entry.paths.map(formatPath).join("; ");
@@ -36,7 +62,7 @@ async function describeFlow(id, topology, createFormButton) {
     ["State", createStateLabel(flow.state)],
     ["Revision", `${flow.revision}${flow.delete_requested ? " (a delete)" : ""}`],
     ["Health", createHealthLabel(flow)],
-    ["Forwarding", flow.forwarding ? "yes" : "no"],
+    ["Forwarding", describeForwarding(flow)],
     ["Reason", flow.reason ? `${flow.reason}: ${flow.detail}` : ""],
     ["Match", `${spec.source} › ${spec.destination}, ${spec.protocol}/${spec.port}`],
     ["Rules", `${formatCount(spec.bandwidth_kbps)} kbit/s within ${formatLatency(spec.max_latency_us)}`],
@@ -67,7 +93,7 @@ async function describeDomain(id, topology, createFormButton) {
   return {
     content: [
       createDefinitions([
-        ["State", createElementState(domain)],
+        ["State", await describeElementState("domain", domain)],
         ["Kind", domain.kind],
       ]),
       createButtonRow(
@@ -80,12 +106,12 @@ async function describeDomain(id, topology, createFormButton) {
   };
 }
 
-function describeLink(id, topology, createFormButton) {
+async function describeLink(id, topology, createFormButton) {
   const link = requireById(topology.boundary_links, id);
   const formatLoad = (from, to) =>
     `${Math.round((100 * from.reserved_kbps) / link.reservable_kbps)}% from ${from.domain} to ${to.domain}`;
   const definitions = createDefinitions([
-    ["State", createElementState(link)],
+    ["State", await describeElementState("link", link)],
     ["Latency", formatLatency(link.latency_us)],
     ["Capacity", `${formatCount(link.capacity_kbps / 1000)} Mbit/s`],
     ["Reservable", `${formatCount(link.reservable_kbps / 1000)} Mbit/s`],
@@ -98,19 +124,17 @@ function describeLink(id, topology, createFormButton) {
 async function describeDrain(id, topology, createFormButton, { element }) {
   const candidates = element.domain ? [] : ({ link: topology.boundary_links, domain: topology.domains }[element.kind] ?? []);
   const known = candidates.find((candidate) => candidate.id === id);
-  let status;
-  try {
-    status = await callApi("GET", getDrainPath(element));
-  } catch (failure) {
-    if (failure.status !== 404) {
-      throw failure;
-    }
+  const status = await fetchDrain(element);
+  if (!status) {
     const isInService = ["up", "healthy"].includes(known?.state) && !known.drained;
-    const state = known ?? { state: "not drained" };
+    const state =
+      known && !isInService
+        ? await describeElementState(element.kind, known)
+        : createStateLabel(isInService ? "in service" : "not drained");
     return {
       content: [
-        createDefinitions([["State", isInService ? createStateLabel("in service") : createElementState(state)]]),
-        createHint(`Its own drain has ended${known?.drained ? ", and it is drained with an SRLG" : ""}.`),
+        createDefinitions([["State", state]]),
+        createHint(`Its own drain has ended${known?.drained ? ", and one of its SRLGs has a drain" : ""}.`),
         createButtonRow(createFormButton(FORMS.drain, element)),
       ],
     };

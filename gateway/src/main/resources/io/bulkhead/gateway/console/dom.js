@@ -12,6 +12,12 @@ export const createHealthLabel = ({ health, health_cause: cause }) =>
 
 export const createHint = (text) => createElement("div", { className: "hint" }, text);
 
+export const describeAlarm = (alarm) => [
+  createElement("strong", {}, `${alarm.kind} ${alarm.subject}`),
+  createElement("div", {}, alarm.detail),
+  ...alarm.elements.map(({ id, detail }) => createHint(`${id}: ${detail}`)),
+];
+
 /** Creates a definition list from [term, value] pairs, and omits those with an empty value. */
 export function createDefinitions(pairs) {
   const items = pairs

@@ -17,6 +17,9 @@ const COLUMNS = [
 ];
 
 function summarizeFlow(flow) {
+  if (flow.health === "unknown" && flow.paths.length > 0) {
+    return `${flow.reason ? `${flow.reason}; ` : ""}last confirmed on ${formatPath(flow.paths[0])}`;
+  }
   const activePath = flow.forwarding ? formatPath(flow.paths[0]) : "";
   return flow.reason && activePath ? `${flow.reason}; forwarding on ${activePath}` : (flow.reason ?? activePath);
 }

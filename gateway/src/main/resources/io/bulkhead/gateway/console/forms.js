@@ -1,5 +1,5 @@
 import { callApi, getJson, requireById } from "./api.js";
-import { createElement, createHint } from "./dom.js";
+import { createElement, createHint, describeAlarm } from "./dom.js";
 
 const splitList = (text) => text.split(/[\s,|]+/).filter(Boolean);
 const getFlowPath = (id) => `/v1/flows/${encodeURIComponent(id)}`;
@@ -32,7 +32,7 @@ export const fetchDomain = async (id) => requireById((await getJson("/v1/domains
 /**
  * The console's forms. A field has the attributes of its input, and `parse` if its value is not text. `submit` gets the
  * values by name and a function like `callApi`, and may return what to select next, or null for nothing. `check` may throw
- * to keep the request from being sent. `conflictMessage` explains a 412. A form with `isInHeader` has a button in the header.
+ * to keep the request from being sent. `describe` returns elements that show what it applies to. `conflictMessage` explains a 412. A form with `isInHeader` has a button in the header.
  */
 export const FORMS = {
   requestFlow: {
@@ -111,6 +111,14 @@ export const FORMS = {
       return { kind: "domain", id: domain };
     },
   },
+  acknowledge: {
+    title: "Acknowledge",
+    describe: ({ alarm }) => describeAlarm(alarm),
+    fields: [],
+    async submit({ alarm }, sendChange) {
+      await sendChange("PUT", `/v1/alarms/${alarm.id}/acknowledgement`);
+    },
+  },
   release: {
     title: "Release",
     hint: "Lifts the quarantine, and clears the domain's suspicion and evidence.",
@@ -159,6 +167,7 @@ function openForm(form, initialValues, onSubmitted) {
     {},
     createElement("h2", {}, form.title),
     createHint(form.hint ?? ""),
+    ...(form.describe?.(initialValues) ?? []),
     ...form.fields.map((field) => createInput(field, initialValues[field.name])),
     progress,
     error,

@@ -1,10 +1,11 @@
-import { callApi, endSession, getJson, getSignOutReason, getStoredCaller, startSession } from "./api.js";
+import { AlarmList } from "./alarm-list.js";
+import { endSession, getJson, getSignOutReason, getStoredCaller, startSession } from "./api.js";
 import { describeFailure, describeLoading, describeSelection } from "./details.js";
 import { updateChildren } from "./dom.js";
 import { FlowTable } from "./flow-table.js";
 import { createFormButtonFactory, FORMS } from "./forms.js";
 import { NetworkMap } from "./network-map.js";
-import { showAlarms, showCounts, UpdateProgress } from "./status.js";
+import { showCounts, UpdateProgress } from "./status.js";
 
 // The console polls instead of following the events, so its cost does not grow with the size of a reroute.
 const STATUS_INTERVAL_MS = 300;
@@ -13,7 +14,7 @@ const STALE_TIMEOUT_MS = 3000;
 const STALE_MESSAGE = "the gateway has not answered";
 
 class Console {
-  #canOperate;
+  #alarms;
   #createFormButton;
   #map = new NetworkMap(document.getElementById("map"), (selection) => this.#select(selection));
   #table = new FlowTable(
@@ -27,8 +28,9 @@ class Console {
   #errorsByView = new Map();
 
   constructor(caller) {
-    this.#canOperate = caller.role !== "viewer";
-    this.#createFormButton = createFormButtonFactory(this.#canOperate, (selection) =>
+    const canOperate = caller.role !== "viewer";
+    this.#alarms = new AlarmList(createFormButtonFactory(canOperate, () => this.#runTask("alarms", () => this.#refreshAlarms())));
+    this.#createFormButton = createFormButtonFactory(canOperate, (selection) =>
       this.#select(selection === undefined ? this.#selection : selection),
     );
     const headerForms = Object.values(FORMS).filter((form) => form.isInHeader);
@@ -132,19 +134,7 @@ class Console {
 
   async #refreshAlarms() {
     const { alarms } = await getJson("/v1/alarms");
-    showAlarms(alarms, this.#canOperate ? (id) => this.#acknowledgeAlarm(id) : null);
-  }
-
-  /** Has its own error message, which a successful refresh must not clear. */
-  async #acknowledgeAlarm(id) {
-    const error = document.getElementById("alarm-error");
-    error.textContent = "";
-    try {
-      await callApi("PUT", `/v1/alarms/${id}/acknowledgement`);
-    } catch (failure) {
-      error.textContent = `The alarm is not acknowledged, unless the list says so: ${failure.message}`;
-    }
-    await this.#runTask("alarms", () => this.#refreshAlarms());
+    this.#alarms.showAlarms(alarms);
   }
 }
 

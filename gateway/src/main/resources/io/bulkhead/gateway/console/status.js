@@ -1,4 +1,4 @@
-import { createElement, createHint, createStateLabel, formatCount, formatTime, updateChildren } from "./dom.js";
+import { createElement, formatCount, formatTime, updateChildren } from "./dom.js";
 
 const sumCounts = (counts) => Object.values(counts).reduce((sum, count) => sum + count, 0);
 
@@ -40,27 +40,4 @@ export class UpdateProgress {
     this.#label.textContent = this.#idleText;
     this.#idleStatus = { term, sequence };
   }
-}
-
-/** `onAcknowledge` is null if the user's role cannot acknowledge. */
-export function showAlarms(alarms, onAcknowledge) {
-  const items = alarms.map((alarm) =>
-    createElement(
-      "li",
-      { id: `alarm-${alarm.id}` },
-      alarm.state === "raised" &&
-        createElement("button", { disabled: !onAcknowledge, onclick: () => onAcknowledge(alarm.id) }, "Acknowledge"),
-      createElement("strong", {}, `${alarm.kind} ${alarm.subject}`),
-      createElement("div", {}, alarm.detail),
-      ...alarm.elements.map(({ id, detail }) => createHint(`${id}: ${detail}`)),
-      createElement(
-        "div",
-        { className: "hint" },
-        createStateLabel(alarm.state),
-        alarm.acknowledged_by ? ` by ${alarm.acknowledged_by}` : "",
-        `, since ${formatTime(alarm.raised_at_ms)}`,
-      ),
-    ),
-  );
-  updateChildren(document.getElementById("alarms"), items.length > 0 ? items : [createHint("None.")]);
 }
