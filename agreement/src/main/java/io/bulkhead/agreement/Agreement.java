@@ -7,7 +7,9 @@ import io.bulkhead.agreement.wire.ChainRequest;
 import io.bulkhead.agreement.wire.DiskState;
 import io.bulkhead.agreement.wire.Proposal;
 import io.bulkhead.agreement.wire.ReplicaMessage;
+import io.bulkhead.agreement.wire.Statement;
 import io.bulkhead.agreement.wire.Status;
+import io.bulkhead.replication.RecoveryMarkers.Permission;
 import io.bulkhead.replication.StoreContents;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,9 +142,17 @@ public final class Agreement {
         });
     }
 
-    /** Lets the recovery settle for two peers. That loses committed writes if one of them lies or has lost data. */
-    public void forceRecovery() {
-        recovery.force();
+    /**
+     * A forced recovery does without an absent peer, and accepts tips that revoked keys have signed. It loses committed
+     * writes if a present replica lies or has lost data.
+     */
+    public void permitRecovery(Permission permission) {
+        recovery.setPermission(permission);
+    }
+
+    /** Is meaningful only until the recovery is complete. */
+    public RecoveryStatus getRecoveryStatus() {
+        return recovery.getStatus();
     }
 
     /** Ends this replica's part in the group, and starts a last write that lets its next process recover from two peers. */
@@ -172,12 +182,20 @@ public final class Agreement {
 
     public AgreementStatus getStatus() {
         Generation current = generations.getCurrent();
-        long durableIndex = store.getDurableState().getTip().getStatement().getIndex();
+        Statement tip = store.getDurableState().getTip().getStatement();
         if (current == null || !current.views.hasJoined()) {
             AgreementStatus.Role role =
                     recovery.isComplete() ? AgreementStatus.Role.WAITING : AgreementStatus.Role.RECOVERING;
             return new AgreementStatus(
-                    role, store.getState().getGeneration(), 0, -1, 0, durableIndex, 0, monitor.getFaults());
+                    role,
+                    store.getState().getGeneration(),
+                    0,
+                    -1,
+                    0,
+                    tip.getGeneration(),
+                    tip.getIndex(),
+                    0,
+                    monitor.getFaults());
         }
         Views views = current.views;
         return new AgreementStatus(
@@ -186,7 +204,8 @@ public final class Agreement {
                 views.getView(),
                 views.getLeader(),
                 views.getLock().getStatement().getIndex(),
-                durableIndex,
+                tip.getGeneration(),
+                tip.getIndex(),
                 current.execution.countUncommittedAppends(),
                 monitor.getFaults());
     }
@@ -209,7 +228,7 @@ public final class Agreement {
         }
         replica.clock().step(wallTimeMs);
         arrivals.forEach(this::recordStatus);
-        recovery.step();
+        recovery.step(monitor.getFaults());
 
         generations.step();
 
@@ -227,7 +246,7 @@ public final class Agreement {
         Appender appender = findAppender();
         Position copyFloor = appender == null ? Position.START : appender.findLag();
         if (copyFloor != null) {
-            store.followPeers(copyFloor);
+            store.followPeers(copyFloor, recovery.isForced());
         }
         store.startWrite();
         statusSender.sendStatus(
@@ -321,6 +340,7 @@ public final class Agreement {
                 .setIncarnation(incarnation)
                 .setVersion(version)
                 .setRecovering(!recovery.isComplete())
+                .setRefilling(recovery.isRefilling())
                 .setDamaged(recovery.isDamaged())
                 .setGeneration(state.getGeneration())
                 .setGenerationProof(state.getGenerationProof())

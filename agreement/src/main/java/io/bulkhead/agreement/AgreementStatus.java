@@ -7,7 +7,8 @@ import java.util.Map;
  *
  * @param leader the index of the replica that leads the view, or -1 if this replica takes no part in ordering
  * @param batchIndex the index of the highest batch that is known to have a quorum of votes
- * @param durableIndex the index of the last store entry on this replica's disk
+ * @param durableGeneration the generation of the last store entry on this replica's disk
+ * @param durableIndex the index of that entry
  * @param uncommittedAppendCount the appends of this replica's application that are not yet committed
  * @param peerFaults the peers that have added no redundancy for some seconds, by index
  */
@@ -17,6 +18,7 @@ public record AgreementStatus(
         long view,
         int leader,
         long batchIndex,
+        long durableGeneration,
         long durableIndex,
         long uncommittedAppendCount,
         Map<Integer, PeerFault> peerFaults) {

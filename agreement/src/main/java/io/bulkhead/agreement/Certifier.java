@@ -2,6 +2,7 @@ package io.bulkhead.agreement;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import io.bulkhead.agreement.wire.Certificate;
 import io.bulkhead.agreement.wire.Signature;
 import io.bulkhead.agreement.wire.Statement;
@@ -27,7 +28,7 @@ final class Certifier {
     /** The votes of a batch, the endorsement of its entry, and a tip. */
     private static final int CHECKS_PER_BATCH = 6;
 
-    private record SignedStatement(Statement statement, Signature signature) {}
+    private record SignedStatement(Statement statement, Signature signature, boolean acceptsRevokedKey) {}
 
     private final Peers peers;
     private final Keyring keyring;
@@ -70,7 +71,7 @@ final class Certifier {
                 .setValue(keyring.sign(Statements.computeDigest(statement, text)))
                 .setReason(text)
                 .build();
-        cacheResult(new SignedStatement(statement, signature), true);
+        cacheResult(new SignedStatement(statement, signature, false), true);
         return Certificate.newBuilder()
                 .setStatement(statement)
                 .addSignatures(signature)
@@ -111,8 +112,7 @@ final class Certifier {
                 .orElse(null);
     }
 
-    private boolean isValid(Statement statement, Signature signature, int sender) {
-        SignedStatement key = new SignedStatement(statement, signature);
+    private boolean isValid(SignedStatement key, int sender) {
         Boolean cached = results.get(key);
         if (cached != null) {
             return cached;
@@ -121,10 +121,11 @@ final class Certifier {
                 || (sender != peers.getSelf() && !checks.get(sender).tryAcquire(1, peers.getNowNs()))) {
             return false;
         }
-        boolean isValid = keyring.isSignedByReplica(
-                signature.getReplica(),
-                Statements.computeDigest(statement, signature.getReason()),
-                signature.getValue());
+        Signature signature = key.signature;
+        ByteString digest = Statements.computeDigest(key.statement, signature.getReason());
+        boolean isValid = key.acceptsRevokedKey
+                ? keyring.wasSignedByReplica(signature.getReplica(), digest, signature.getValue())
+                : keyring.isSignedByReplica(signature.getReplica(), digest, signature.getValue());
         cacheResult(key, isValid);
         if (!isValid && sender != peers.getSelf()) {
             penaltyEndNs[sender] = peers.getNowNs() + PENALTY_NS;
@@ -145,11 +146,17 @@ final class Certifier {
         private final int requiredCount;
 
         private final Map<Integer, Signature> signatures = new TreeMap<>();
+        private boolean acceptsRevokedKeys;
 
         private Tally(Statement statement, int requiredCount) {
 
             this.statement = statement;
             this.requiredCount = requiredCount;
+        }
+
+        Tally setAcceptsRevokedKeys(boolean accepts) {
+            acceptsRevokedKeys = accepts;
+            return this;
         }
 
         /** Does nothing if {@code certificate} has another statement. */
@@ -176,7 +183,7 @@ final class Certifier {
             if (signatures.size() < requiredCount
                     && !signatures.containsKey(signature.getReplica())
                     && isWellFormed(statement, signature)
-                    && isValid(statement, signature, sender)) {
+                    && isValid(new SignedStatement(statement, signature, acceptsRevokedKeys), sender)) {
                 signatures.put(signature.getReplica(), signature);
             }
             return this;

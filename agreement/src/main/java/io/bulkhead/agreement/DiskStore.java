@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.bulkhead.agreement.wire.DiskRecord;
 import io.bulkhead.agreement.wire.DiskState;
+import io.bulkhead.replication.RecoveryMarkers;
+import io.bulkhead.replication.ReplicaStorage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +41,6 @@ public final class DiskStore implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskStore.class);
     private static final String IDENTITY_FILE = "identity";
     private static final String SEGMENT_DIRECTORY = "segments";
-    private static final String RECOVERING_MARKER = "recovering";
-    private static final String FORCE_RECOVERY_MARKER = "force-recovery";
     private static final String DAMAGED_MARKER = "damaged";
     private static final long SEGMENT_BYTES = 1 << 20;
     private static final int MAX_BACKUP_ATTEMPTS = 10;
@@ -65,9 +66,7 @@ public final class DiskStore implements Closeable {
         try {
             store.lockDirectory();
             store.checkIdentity(identity);
-            // An operator's override applies only to the run that the operator saw.
-            Files.deleteIfExists(store.root.resolve(FORCE_RECOVERY_MARKER));
-            Files.write(store.root.resolve(RECOVERING_MARKER), new byte[0]);
+            store.getMarkers().beginRecovery();
             store.loadSegments();
             return store;
         } catch (IOException | RuntimeException e) {
@@ -100,14 +99,13 @@ public final class DiskStore implements Closeable {
         }
     }
 
-    public boolean isRecoveryForced() {
-        return Files.exists(root.resolve(FORCE_RECOVERY_MARKER));
+    public RecoveryMarkers getMarkers() {
+        return new RecoveryMarkers(root);
     }
 
     public void finishRecovery() throws IOException {
-        for (String marker : List.of(RECOVERING_MARKER, FORCE_RECOVERY_MARKER, DAMAGED_MARKER)) {
-            Files.deleteIfExists(root.resolve(marker));
-        }
+        getMarkers().finishRecovery();
+        Files.deleteIfExists(root.resolve(DAMAGED_MARKER));
     }
 
     @Override
@@ -117,14 +115,6 @@ public final class DiskStore implements Closeable {
                 segment.close();
             }
         }
-    }
-
-    /** Tells the replica that is recovering in {@code directory} to call {@link Agreement#forceRecovery}. */
-    public static void forceRecovery(Path directory) throws IOException {
-        if (!Files.exists(directory.resolve(RECOVERING_MARKER))) {
-            throw new IOException("no replica is recovering in directory " + directory + "; start it first");
-        }
-        Files.write(directory.resolve(FORCE_RECOVERY_MARKER), new byte[0]);
     }
 
     /** Copies the store of a running or stopped replica to the new file {@code backupFile}. */
@@ -140,6 +130,10 @@ public final class DiskStore implements Closeable {
         }
         for (int attempt = 0; attempt < MAX_BACKUP_ATTEMPTS; attempt++) {
             DiskContents stored = readRunningStore(directory);
+            if (stored != null && stored.state().getRefilling()) {
+                throw new IOException(
+                        "the replica in directory " + directory + " started without data, and has not caught up");
+            }
             if (stored != null) {
                 writeAtomically(backupFile, SegmentFile.encode(stored.entries(), stored.state()));
                 return;
@@ -165,7 +159,7 @@ public final class DiskStore implements Closeable {
         Files.createDirectories(directory);
         try (Stream<Path> files = Files.walk(directory)) {
             if (files.anyMatch(Files::isRegularFile)) {
-                throw new IOException("directory " + directory + " is not empty");
+                throw ReplicaStorage.createNotEmptyException(directory);
             }
         }
         DiskState state = createRestoredState(stored.state(), System.currentTimeMillis());
@@ -275,8 +269,11 @@ public final class DiskStore implements Closeable {
         Path file = root.resolve(IDENTITY_FILE);
         String actual = readIdentity(root);
         String description = actual.lines().findFirst().orElse("");
-        // Releases 0.2.0 and 0.3.0 wrote no version, and refuse the directory once it has one.
-        if (!actual.equals(addChecksum(description)) || description.equals(identity)) {
+        // Releases 0.2.0 and 0.3.0 wrote no version. Each release refuses the directory once it has a later one.
+        boolean isEarlier = description.equals(identity)
+                || IntStream.range(1, SegmentFile.FORMAT_VERSION)
+                        .anyMatch(version -> description.equals("format=" + version + " " + identity));
+        if (!actual.equals(addChecksum(description)) || isEarlier) {
             writeAtomically(file, ByteBuffer.wrap(addChecksum(expected).getBytes(UTF_8)));
         } else if (!description.equals(expected)) {
             throw new IOException("directory " + root + " holds \"" + description + "\", not \"" + expected + "\"");

@@ -77,10 +77,11 @@ final class Generations {
         for (Peer peer : peers.getAll()) {
             long claimed = peer.getStatus().getGeneration();
             if (claimed > getNumber()
-                    && store.getState().getRestored()
+                    && (store.getState().getRestored() || recovery.isForced())
                     && claimed
                             <= MILLISECONDS.toMicros(replica.clock().getWallTimeMs() + Voter.MAX_WALL_CLOCK_ERROR_MS)) {
-                // Each replica's restore took its generation from the time, so the group follows the last one.
+                // Each replica's restore took its generation from the time, so the group follows the last one. A
+                // forced recovery may meet a generation whose proof has only revoked signatures.
                 enterGeneration(claimed, NONE);
             } else if (claimed > getNumber()) {
                 enterIfProven(

@@ -73,7 +73,7 @@ final class GroupMonitor {
         }
         return recovery.isComplete()
                 ? "No batch commits, so this replica serves no request. The group needs three connected replicas: start or replace the missing ones."
-                : "This replica cannot prove that its disk is current until it has caught up with all three peers. Start or replace the missing ones, or, if one is lost or a revoked key has signed its last entry, run 'bulkhead replica force-recovery'.";
+                : "This replica cannot prove that its disk is current until it has caught up with all three peers. Start or replace the missing ones, or, if one is lost or several were replaced, run 'bulkhead replica force-recovery', which keeps all that the answering replicas have.";
     }
 
     private void updateFaults() {

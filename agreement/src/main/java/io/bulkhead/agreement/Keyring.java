@@ -11,6 +11,9 @@ public interface Keyring {
     /** Must refuse a revoked key, or its holder and one other liar could forge a certificate. */
     boolean isSignedByReplica(int replica, ByteString digest, ByteString signature);
 
+    /** Like {@link #isSignedByReplica}, but also accepts a key of that replica that is revoked or has expired. */
+    boolean wasSignedByReplica(int replica, ByteString digest, ByteString signature);
+
     /** Returns whether the input's credential is that of its origin, and its signature is that of {@code digest}. */
     boolean isAuthentic(SignedInput input, ByteString digest);
 }

@@ -2,11 +2,15 @@ package io.bulkhead.agreement;
 
 import io.bulkhead.agreement.wire.DiskState;
 import io.bulkhead.agreement.wire.Shutdown;
+import io.bulkhead.agreement.wire.Statement;
 import io.bulkhead.agreement.wire.Status;
+import io.bulkhead.replication.RecoveryMarkers.Permission;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,21 +20,26 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A process that is stopped in order names two peers in its last write. Every recovery from that write needs their
  * answers, and one of them is honest. So if neither has heard from a later process, the disk is current.
+ *
+ * <p>A forced recovery does without one peer that is absent, but never without one that answers.
  */
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
     private final Replica replica;
     private final boolean isDamaged;
+    private final boolean hasLostData;
     private final Shutdown shutdown;
     private final Map<Integer, Status> answers = new TreeMap<>();
     private long lastPriorGeneration;
-    private boolean isForced;
+    private Permission permission = Permission.NONE;
+    private Set<Integer> absentIndexes = Set.of();
     private boolean isComplete;
 
     Recovery(Replica replica, DiskContents disk) {
         this.replica = replica;
         isDamaged = disk.isDamaged();
+        hasLostData = replica.store().getState().getRefilling() || disk.state().getRestored();
         shutdown = disk.state().getShutdown();
         if (disk.state().hasShutdown()) {
             replica.peers()
@@ -70,8 +79,36 @@ final class Recovery {
         return record.build();
     }
 
-    void force() {
-        isForced = true;
+    void setPermission(Permission newPermission) {
+        permission = newPermission;
+    }
+
+    boolean isForced() {
+        return permission != Permission.NONE && !isComplete;
+    }
+
+    boolean isRefilling() {
+        return hasLostData && !isComplete;
+    }
+
+    RecoveryStatus getStatus() {
+        Statement own = replica.store().getDurableState().getTip().getStatement();
+        Map<Integer, String> disks = new TreeMap<>();
+        disks.put(replica.peers().getSelf(), describeDisk(own, hasLostData));
+        for (Peer peer : replica.peers().getAll()) {
+            Status answer = answers.get(peer.getIndex());
+            String disk =
+                    answer == null ? "does not answer" : describeDisk(answer.getDurableTip(), answer.getRefilling());
+            if (answer != null && absentIndexes.contains(peer.getIndex())) {
+                disk = "answers no more; it " + disk;
+            }
+            if (answer != null && answer.getDurableTip().getIndex() > own.getIndex()) {
+                disk += "; entries that this replica lacks: "
+                        + (answer.getDurableTip().getIndex() - own.getIndex());
+            }
+            disks.put(peer.getIndex(), disk);
+        }
+        return new RecoveryStatus(disks, needsConfirmation());
     }
 
     void recordAnswer(Peer peer) {
@@ -83,23 +120,52 @@ final class Recovery {
         }
     }
 
-    void step() {
+    void step(Map<Integer, PeerFault> faults) {
         if (isComplete || !replica.clock().isSynchronized()) {
             return;
         }
+        absentIndexes = faults.keySet().stream()
+                .filter(index ->
+                        faults.get(index) == PeerFault.UNREACHABLE || faults.get(index) == PeerFault.OTHER_VERSION)
+                .collect(Collectors.toSet());
         DiskState own = replica.store().getDurableState();
         List<Status> reached =
                 answers.values().stream().filter(this::hasReached).toList();
         long damagedCount = reached.stream().filter(Status::getDamaged).count() + (isDamaged ? 1 : 0);
         int replicaCount = 1 + reached.size();
-        if (isForced
-                ? replicaCount >= Quorums.QUORUM
-                : isVouchedFor() || (replicaCount == Quorums.REPLICA_COUNT && damagedCount < Quorums.QUORUM)) {
+        if (isVouchedFor()
+                || (replicaCount == Quorums.REPLICA_COUNT && (damagedCount < Quorums.QUORUM || isForced()))
+                || (isForced()
+                        && lacksOnlyAbsentPeer()
+                        && (permission == Permission.CONFIRMED || !needsConfirmation()))) {
             reached.forEach(answer -> lastPriorGeneration = Math.max(lastPriorGeneration, answer.getGeneration()));
             isComplete = true;
             answers.clear();
+            replica.store().finishRefill();
             LOG.info("Recovered at entry {}", own.getTip().getStatement().getIndex());
         }
+    }
+
+    private boolean lacksOnlyAbsentPeer() {
+        List<Integer> lacking = replica.peers().getAll().stream()
+                .map(Peer::getIndex)
+                .filter(index -> !answers.containsKey(index) || !hasReached(answers.get(index)))
+                .toList();
+        return lacking.size() == 1 && absentIndexes.containsAll(lacking);
+    }
+
+    /** A committed append was on two of the three present disks, so it survives unless two have lost their data. */
+    private boolean needsConfirmation() {
+        long lostCount = (hasLostData ? 1 : 0)
+                + answers.values().stream()
+                        .filter(answer -> hasReached(answer) && answer.getRefilling())
+                        .count();
+        return lacksOnlyAbsentPeer() && lostCount >= Quorums.WEAK_QUORUM;
+    }
+
+    private static String describeDisk(Statement tip, boolean isRefilling) {
+        return "has entry " + tip.getIndex() + " of generation " + tip.getGeneration()
+                + (isRefilling ? ", and has lost its own data" : "");
     }
 
     private boolean hasReached(Status answer) {

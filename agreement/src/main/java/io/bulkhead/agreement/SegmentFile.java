@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentFile {
     /** Raise it whenever an older release would misread the frames, or the controller's records in them. */
-    static final byte FORMAT_VERSION = 3;
+    static final byte FORMAT_VERSION = 4;
     /** Of release 0.2.0. */
     private static final byte OLDEST_FORMAT_VERSION = 1;
 

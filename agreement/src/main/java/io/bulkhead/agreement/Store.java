@@ -33,7 +33,10 @@ final class Store {
         this.peers = peers;
         this.certifier = certifier;
         this.effects = effects;
-        state = disk.state().toBuilder().clearShutdown().build();
+        state = disk.state().toBuilder()
+                .clearShutdown()
+                .setRefilling(disk.state().getRefilling() || disk.state().equals(DiskState.getDefaultInstance()))
+                .build();
         durableState = disk.state();
         chain.moveTo(
                 state.getTip().getStatement().getIndex(),
@@ -61,6 +64,10 @@ final class Store {
                 .build();
     }
 
+    void finishRefill() {
+        state = state.toBuilder().clearRefilling().build();
+    }
+
     void setShutdown(Shutdown shutdown) {
         state = state.toBuilder().setShutdown(shutdown).build();
     }
@@ -84,6 +91,10 @@ final class Store {
     /** Returns a certificate of {@code tip} that verifies now, or null. The empty store needs no signature. */
     @Nullable
     Certificate proveTip(Certificate tip, int sender) {
+        return proveTip(tip, sender, false);
+    }
+
+    private @Nullable Certificate proveTip(Certificate tip, int sender, boolean acceptsRevokedKeys) {
 
         if (!Certifier.isPresent(tip)) {
             return Certificate.getDefaultInstance();
@@ -91,20 +102,27 @@ final class Store {
         if (tip.getStatement().getKind() != Kind.ENDORSEMENT) {
             return null;
         }
-        Certifier.Tally tally =
-                certifier.startTally(tip.getStatement(), Quorums.WEAK_QUORUM).add(tip, sender);
+        Certifier.Tally tally = certifier
+                .startTally(tip.getStatement(), Quorums.WEAK_QUORUM)
+                .setAcceptsRevokedKeys(acceptsRevokedKeys)
+                .add(tip, sender);
         peers.getAll().forEach(peer -> tally.add(peer.getStatus().getEndorsement(), peer.getIndex()));
         return tally.add(tipEndorsement, peers.getSelf()).toCertificate();
     }
 
-    /** Copies the entries of the peers whose tips are ahead, and after {@code floor}.  */
-    void followPeers(Position floor) {
+    /**
+     * Copies the entries of the peers whose tips are ahead, and after {@code floor}.
+     *
+     * @param acceptsRevokedKeys lets a liar that has a revoked key forge a tip, so it needs the operator's permission
+     */
+    void followPeers(Position floor, boolean acceptsRevokedKeys) {
         if (download.replaceFailedSource()) {
             downloadTarget = null;
         }
         while (!download.isWaiting()) {
-            Certificate target =
-                    downloadTarget != null && isAhead(downloadTarget, floor) ? downloadTarget : findPeerTip(floor);
+            Certificate target = downloadTarget != null && isAhead(downloadTarget, floor)
+                    ? downloadTarget
+                    : findPeerTip(floor, acceptsRevokedKeys);
             downloadTarget = target;
             if (target == null) {
                 return;
@@ -144,11 +162,13 @@ final class Store {
     }
 
     /** Returns a proven tip that is ahead, and makes its holder the source. It prefers the present source. */
-    private @Nullable Certificate findPeerTip(Position floor) {
+    private @Nullable Certificate findPeerTip(Position floor, boolean acceptsRevokedKeys) {
         Peer peer = download.getSource();
         for (int attempt = 1; attempt < Quorums.REPLICA_COUNT; attempt++) {
             Certificate claimed = peer.getStatus().getTip();
-            Certificate tip = isAhead(claimed, floor) && peers.isLive(peer) ? proveTip(claimed, peer.getIndex()) : null;
+            Certificate tip = isAhead(claimed, floor) && peers.isLive(peer)
+                    ? proveTip(claimed, peer.getIndex(), acceptsRevokedKeys)
+                    : null;
             if (tip != null) {
                 download.setSource(peer);
                 return tip;

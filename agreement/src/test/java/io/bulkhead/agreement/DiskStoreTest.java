@@ -7,6 +7,7 @@ import com.google.protobuf.StringValue;
 import io.bulkhead.agreement.wire.Certificate;
 import io.bulkhead.agreement.wire.DiskState;
 import io.bulkhead.agreement.wire.StoreEntry;
+import io.bulkhead.replication.RecoveryMarkers.Permission;
 import io.bulkhead.replication.Write;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,6 +24,8 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskStoreTest {
     private static final String IDENTITY = "group=parent";
@@ -88,33 +91,34 @@ class DiskStoreTest {
     void refusesAnotherFormatVersionAndKeepsTheData() throws IOException {
         writeEntries(1, 10);
         CRC32C checksum = new CRC32C();
-        checksum.update(4);
+        checksum.update(5);
         Path segment = listSegments().get(0);
         Files.write(
                 segment,
                 ByteBuffer.allocate(9)
                         .putInt(1)
-                        .put((byte) 4)
+                        .put((byte) 5)
                         .putInt((int) checksum.getValue())
                         .array());
 
-        assertThatThrownBy(this::readContents).hasMessageContaining("format version 4");
+        assertThatThrownBy(this::readContents).hasMessageContaining("format version 5");
         assertThat(segment).exists();
     }
 
-    /** Releases 0.2.0 and 0.3.0 accept only an identity without a version, and frames up to version 2. */
-    @Test
-    void marksTheDirectoryOfAnEarlierReleaseWithItsVersion() throws IOException {
+    /** Releases 0.2.0 and 0.3.0 wrote no version. Each release refuses an identity or a frame of a later one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "format=3 "})
+    void marksTheDirectoryOfAnEarlierReleaseWithItsVersion(String prefix) throws IOException {
         CRC32C checksum = new CRC32C();
-        checksum.update(IDENTITY.getBytes(StandardCharsets.UTF_8));
+        checksum.update((prefix + IDENTITY).getBytes(StandardCharsets.UTF_8));
         Path identity = Files.writeString(
                 Files.createDirectories(directory).resolve("identity"),
-                IDENTITY + "\n" + Long.toHexString(checksum.getValue()) + "\n");
+                prefix + IDENTITY + "\n" + Long.toHexString(checksum.getValue()) + "\n");
 
         writeEntries(1, 10);
 
-        assertThat(identity).content().startsWith("format=3 " + IDENTITY);
-        assertThat(Files.readAllBytes(listSegments().get(0))[Integer.BYTES]).isEqualTo((byte) 3);
+        assertThat(identity).content().startsWith("format=4 " + IDENTITY);
+        assertThat(Files.readAllBytes(listSegments().get(0))[Integer.BYTES]).isEqualTo((byte) 4);
         assertThat(readContents().entries()).hasSize(1);
     }
 
@@ -129,13 +133,13 @@ class DiskStoreTest {
     @Test
     void forcedRecoveryAppliesOnlyToTheRunningProcess() throws IOException {
         try (DiskStore store = DiskStore.open(directory, IDENTITY)) {
-            DiskStore.forceRecovery(directory);
-            assertThat(store.isRecoveryForced()).isTrue();
+            store.getMarkers().forceRecovery(false);
+            assertThat(store.getMarkers().readPermission()).isEqualTo(Permission.FORCED);
         }
         try (DiskStore store = DiskStore.open(directory, IDENTITY)) {
-            assertThat(store.isRecoveryForced()).isFalse();
+            assertThat(store.getMarkers().readPermission()).isEqualTo(Permission.NONE);
             store.finishRecovery();
-            assertThatThrownBy(() -> DiskStore.forceRecovery(directory))
+            assertThatThrownBy(() -> store.getMarkers().forceRecovery(false))
                     .hasMessageContaining("no replica is recovering");
         }
     }

@@ -114,6 +114,11 @@ final class ScriptedPeers implements Keyring, Effects, Application {
     }
 
     @Override
+    public boolean wasSignedByReplica(int replica, ByteString digest, ByteString signature) {
+        return isSignedByReplica(replica, digest, signature);
+    }
+
+    @Override
     public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
         return signature.equals(createSignature(replica, digest)) && replica != revokedReplica;
     }

@@ -24,10 +24,17 @@ public record ReplicaReplacement(Deployment deployment, String name) {
      * gets a signing request instead, and leaves both to the parent's operator.
      *
      * @param host where the replica runs from now on, or null if that is unchanged
+     * @param isConfirmed whether the replica may be the only one with some entries
      */
-    public Changes replace(@Nullable String host) throws IOException {
+    public Changes replace(@Nullable String host, boolean isConfirmed) throws IOException {
         if (!ProcessNames.isReplica(name) || !deployment.listProcessNames().contains(name)) {
             throw new IllegalArgumentException("the deployment has no replica '" + name + "'");
+        }
+        long uniqueCount = isConfirmed ? 0 : new GroupSurvey(deployment).countUniqueEntries(name);
+        if (uniqueCount > 0) {
+            throw new IllegalArgumentException(name + " is running, and has " + uniqueCount
+                    + " log entries that no other answering replica has. Replacing it discards the requests in them."
+                    + " Let its peers catch up first, or repeat the command with --yes");
         }
         Map<JsonNode, JsonNode> movedAddresses = host == null ? Map.of() : planAddresses(host);
         Certificates certificates = new Certificates(deployment);

@@ -43,7 +43,7 @@ final class AgreementLoop implements Ordering, Executor {
     private volatile boolean needsPromptStep;
     private volatile @Nullable Agreement agreement;
     private volatile AgreementStatus status =
-            new AgreementStatus(AgreementStatus.Role.RECOVERING, 0, 0, -1, 0, 0, 0, Map.of());
+            new AgreementStatus(AgreementStatus.Role.RECOVERING, 0, 0, -1, 0, 0, 0, 0, Map.of());
     private volatile long steppedNs = System.nanoTime();
     private volatile boolean isStopped;
 

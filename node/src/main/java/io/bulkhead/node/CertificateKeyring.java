@@ -14,6 +14,7 @@ import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.Role;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** A parent replica's keys. A replica's signature is the length of its certificate, the certificate, and the ECDSA value. */
 final class CertificateKeyring implements Keyring {
@@ -49,6 +50,16 @@ final class CertificateKeyring implements Keyring {
 
     @Override
     public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
+        return verifySignature(replica, digest, signature, verifier::isCurrent);
+    }
+
+    @Override
+    public boolean wasSignedByReplica(int replica, ByteString digest, ByteString signature) {
+        return verifySignature(replica, digest, signature, holder -> true);
+    }
+
+    private boolean verifySignature(
+            int replica, ByteString digest, ByteString signature, Predicate<DigestVerifier.Signer> isAccepted) {
         int valueOffset = signature.size() < Short.BYTES
                 ? -1
                 : Short.BYTES + signature.asReadOnlyByteBuffer().getShort();
@@ -59,7 +70,7 @@ final class CertificateKeyring implements Keyring {
         return holder != null
                 && holder.identity().isControllerOf(Identity.PARENT_GROUP)
                 && replicaNames.indexOf(holder.identity().name()) == replica
-                && verifier.isCurrent(holder)
+                && isAccepted.test(holder)
                 && holder.hasSigned(digest, signature.substring(valueOffset));
     }
 

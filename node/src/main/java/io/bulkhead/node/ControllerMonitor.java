@@ -31,7 +31,14 @@ record ControllerMonitor(
     @Override
     public ControllerStatus getStatus() {
         long term = leadership.getTermNumber();
-        return new ControllerStatus(config.name(), config.group(), isReady(), term != 0, term);
+        ReplicaStatus status = replica.getStatus();
+        return new ControllerStatus(
+                config.name(),
+                config.group(),
+                isReady(),
+                term != 0,
+                term,
+                new ControllerStatus.Entry(status.lastTerm(), status.lastIndex()));
     }
 
     /** Fails the scrape if the controller's thread does not answer, so that Prometheus sees the process as down. */

@@ -41,7 +41,12 @@ record ParentMonitor(
         AgreementStatus status = agreement.getStatus();
         boolean isLeader = status.role() == AgreementStatus.Role.LEADER;
         return new ControllerStatus(
-                config.name(), config.group(), isReady(), isLeader, isLeader ? status.generation() : 0);
+                config.name(),
+                config.group(),
+                isReady(),
+                isLeader,
+                isLeader ? status.generation() : 0,
+                new ControllerStatus.Entry(status.durableGeneration(), status.durableIndex()));
     }
 
     /** Fails the scrape if the controller's thread does not answer, so that Prometheus sees the process as down. */

@@ -57,7 +57,7 @@ public final class ParentProcess extends ReplicaProcess {
         AgreementLoop agreement =
                 new AgreementLoop(meshTransport, createThreadPool("encoder", 1), keyring::verifyInAdvance, this::fail);
         ReplicaMesh mesh = new ReplicaMesh(names, agreement);
-        ReplicaEffects effects = addResource(new ReplicaEffects(mesh, disk, agreement, this::fail));
+        ReplicaEffects effects = addResource(new ReplicaEffects(names, mesh, disk, agreement, this::fail));
         addResource(agreement::shutDown);
 
         ControllerLoop loop = new ControllerLoop(this::fail, this::fail);

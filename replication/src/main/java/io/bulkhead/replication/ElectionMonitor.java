@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,6 +56,7 @@ final class ElectionMonitor {
     private final Semaphore wakeSignal = new Semaphore(0);
     private final long startNs = System.nanoTime();
     private volatile boolean closed;
+    private volatile TermIndex recentLastEntry = PeerState.EMPTY_LOG;
 
     /** When this replica last had a leader or was a candidate. Older answers say nothing about the present. */
     private long searchStartNs = startNs;
@@ -131,6 +133,11 @@ final class ElectionMonitor {
                 division, Math.max(info.getCurrentTerm() + LeaderLog.RESTORE_TERM_INCREMENT, nowUs));
     }
 
+    /** Returns the end of the log at the last step. Thread-safe, and does not wait for the disk. */
+    TermIndex getRecentLastEntry() {
+        return recentLastEntry;
+    }
+
     /** Is meaningful only on a leader, which calls every peer regularly. Thread-safe. */
     int countLiveReplicas() {
         return countLiveReplicas(System.nanoTime(), LIVENESS_FACTOR);
@@ -150,6 +157,7 @@ final class ElectionMonitor {
             handleStalledDisk(nowNs);
             return TICK_NS;
         }
+        recentLastEntry = getLastEntry();
         if (!gate.isOpen()) {
             recover(nowNs);
         }
@@ -189,7 +197,7 @@ final class ElectionMonitor {
             adoptHighestTerm(states);
             gate.setBounds(states);
         }
-        if (directory.isRecoveryForced()) {
+        if (directory.getMarkers().readPermission() != RecoveryMarkers.Permission.NONE) {
             forceRecovery(proven);
         }
         if (gate.tryOpen(getLastEntry())) {
@@ -205,9 +213,14 @@ final class ElectionMonitor {
 
     /** Settles for the peers that still answer, since the log of one that has answered and is lost cannot be copied. */
     private void forceRecovery(boolean proven) throws IOException {
-        List<PeerState> states =
-                new ArrayList<>(poller.getReachableStates(startNs).values());
-        if (states.size() + 1 < majority || (proven && states.size() == clients.size())) {
+        Map<String, PeerState> reachable = poller.getReachableStates(startNs);
+        reportDisks(reachable);
+        List<PeerState> states = new ArrayList<>(reachable.values());
+        // A peer whose first answer is still on its way is not absent.
+        boolean isAnswerPending = clients.stream()
+                .map(PeerClient::getPeerId)
+                .anyMatch(id -> !reachable.containsKey(id) && !poller.hasFailed(id));
+        if (isAnswerPending || states.size() + 1 < majority || (proven && states.size() == clients.size())) {
             return;
         }
         if (!hasSkippedTerms) {
@@ -218,6 +231,14 @@ final class ElectionMonitor {
         }
         states.add(getOwnState());
         gate.setBounds(states);
+    }
+
+    private void reportDisks(Map<String, PeerState> reachable) throws IOException {
+        Map<String, String> disks = new HashMap<>();
+        clients.forEach(client -> disks.put(client.getPeerId(), "does not answer"));
+        reachable.forEach((id, state) -> disks.put(id, state.describeDisk()));
+        disks.put(ownId, getOwnState().describeDisk());
+        directory.getMarkers().writeReport(disks);
     }
 
     private void handleStalledDisk(long nowNs) throws IOException {

@@ -52,6 +52,10 @@ final class PeerPoller {
         return states;
     }
 
+    boolean hasFailed(String peerId) {
+        return errors.containsKey(peerId);
+    }
+
     /** Returns, by peer ID, why the latest request failed. */
     Map<String, String> getErrors() {
         return new TreeMap<>(errors);

@@ -63,4 +63,10 @@ record PeerState(
     boolean wouldVoteFor(TermIndex candidateLastEntry) {
         return candidateLastEntry.compareTo(requiredEntry) >= 0;
     }
+
+    String describeDisk() {
+        return lastEntry.equals(EMPTY_LOG)
+                ? "has no entry"
+                : "has entry " + lastEntry.getIndex() + " of term " + lastEntry.getTerm();
+    }
 }

@@ -27,6 +27,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.RatisInternals;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
@@ -130,12 +131,15 @@ final class RatisReplica implements Replica {
         TermLog log = leadership.getLog();
         long writeCount = log == null ? 0 : log.getUncommittedWriteCount();
         String leaderId = log == null ? failureDetector.getLiveLeaderId(System.nanoTime()) : config.replicaId();
+        TermIndex lastEntry = monitor.getRecentLastEntry();
         return new ReplicaStatus(
                 getRole(log != null),
                 info.getCurrentTerm(),
                 leaderId.isEmpty() ? null : leaderId,
                 log == null ? 0 : monitor.countLiveReplicas(),
                 clients.size() + 1,
+                lastEntry.getTerm(),
+                lastEntry.getIndex(),
                 info.getLastAppliedIndex(),
                 writeCount,
                 writeCount >= BACKLOG_WRITE_COUNT);

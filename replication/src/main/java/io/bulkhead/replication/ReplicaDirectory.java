@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.util.FileUtils;
@@ -24,13 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaDirectory implements Closeable {
     static final String IDENTITY_FILE = "identity";
     static final String RAFT_DIRECTORY = "raft";
-    static final String FORCE_RECOVERY_MARKER = "force-recovery";
-    static final String RECOVERING_MARKER = "recovering";
     static final String RESTORED_MARKER = "restored";
     static final String DAMAGED_MARKER = "damaged";
 
     /** Raise it whenever an older release would misread the files, or the controller's records in them. */
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     /** Of releases 0.2.0 and 0.3.0. */
     private static final int OLDEST_FORMAT_VERSION = 1;
@@ -54,9 +53,7 @@ final class ReplicaDirectory implements Closeable {
             deletePartialSnapshots();
             checkWritable(getTemporaryFile());
             checkIdentity(config);
-            // An operator's override applies only to the run that the operator saw.
-            Files.deleteIfExists(root.resolve(FORCE_RECOVERY_MARKER));
-            Files.write(root.resolve(RECOVERING_MARKER), new byte[0]);
+            getMarkers().beginRecovery();
             // Ratis prefers these copies of the members, which have no checksum, to the configured ones.
             Files.deleteIfExists(getLogDirectory().resolve("raft-meta.conf"));
             Files.deleteIfExists(getLogDirectory().resolve("raft-meta.bootstrap"));
@@ -87,8 +84,8 @@ final class ReplicaDirectory implements Closeable {
         return damaged;
     }
 
-    boolean isRecoveryForced() {
-        return Files.exists(root.resolve(FORCE_RECOVERY_MARKER));
+    RecoveryMarkers getMarkers() {
+        return new RecoveryMarkers(root);
     }
 
     boolean isRestored() {
@@ -96,7 +93,8 @@ final class ReplicaDirectory implements Closeable {
     }
 
     void finishRecovery() throws IOException {
-        for (String marker : List.of(RECOVERING_MARKER, FORCE_RECOVERY_MARKER, RESTORED_MARKER, DAMAGED_MARKER)) {
+        getMarkers().finishRecovery();
+        for (String marker : List.of(RESTORED_MARKER, DAMAGED_MARKER)) {
             Files.deleteIfExists(root.resolve(marker));
         }
         sync(root);
@@ -215,7 +213,8 @@ final class ReplicaDirectory implements Closeable {
         }
         String description = actual.lines().findFirst().orElse("");
         if (actual.equals(addChecksum(description))
-                && !description.equals("format=" + OLDEST_FORMAT_VERSION + members)) {
+                && IntStream.range(OLDEST_FORMAT_VERSION, FORMAT_VERSION)
+                        .noneMatch(version -> description.equals("format=" + version + members))) {
             throw new IOException("directory " + root + " holds \"" + description + "\", not \"" + expected + "\"");
         }
         sync(Files.writeString(getTemporaryFile(), addChecksum(expected)));

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaderId the leader that this replica knows of, if any
  * @param liveReplicaCount on a leader, the replicas that have answered it recently, itself included; else 0
+ * @param lastTerm the term of the last entry in its log
+ * @param lastIndex the index of that entry
  * @param appliedIndex the index of the last log entry applied to the store
  * @param uncommittedWriteCount the number of writes that this leader has accepted and not yet committed
  * @param backlogged whether so many writes are uncommitted that the leader should refuse new requests
@@ -17,6 +19,8 @@ public record ReplicaStatus(
         @Nullable String leaderId,
         int liveReplicaCount,
         int replicaCount,
+        long lastTerm,
+        long lastIndex,
         long appliedIndex,
         long uncommittedWriteCount,
         boolean backlogged) {

@@ -29,17 +29,6 @@ public final class ReplicaStorage {
 
     private ReplicaStorage() {}
 
-    /**
-     * Tells the replica that is recovering in {@code directory} to settle for the state of a majority, instead of
-     * waiting for all its peers. Acknowledged writes are lost if only the absent peers have them.
-     */
-    public static void forceRecovery(Path directory) throws IOException {
-        if (!Files.exists(directory.resolve(ReplicaDirectory.RECOVERING_MARKER))) {
-            throw new IOException("no replica is recovering in directory " + directory + "; start it first");
-        }
-        Files.write(directory.resolve(ReplicaDirectory.FORCE_RECOVERY_MARKER), new byte[0]);
-    }
-
     /** Returns whether release 0.2.0 or 0.3.0 was the last to run in {@code directory}, which is false after a restore. */
     public static boolean wasOpenedByEarlierRelease(Path directory) throws IOException {
         return ReplicaDirectory.hasOldestFormat(directory)
@@ -86,7 +75,7 @@ public final class ReplicaStorage {
         Path destination = directory.toAbsolutePath().normalize();
         Files.createDirectories(destination);
         if (!listFiles(destination).isEmpty()) {
-            throw new IOException("directory " + directory + " is not empty");
+            throw createNotEmptyException(directory);
         }
         Path staging = destination.resolve("restoring");
         try (ZipFile zip = new ZipFile(backupFile.toFile())) {
@@ -111,6 +100,12 @@ public final class ReplicaStorage {
         } finally {
             FileUtils.deleteFully(staging);
         }
+    }
+
+    /** A restore overwrites nothing, since {@code directory} may have later requests than the backup. */
+    public static IOException createNotEmptyException(Path directory) {
+        return new IOException("directory " + directory + " is not empty, and may have requests that the backup lacks."
+                + " Stop the group, and move the directory aside until the restore has succeeded");
     }
 
     private static void extract(ZipFile zip, ZipEntry entry, Path directory) throws IOException {

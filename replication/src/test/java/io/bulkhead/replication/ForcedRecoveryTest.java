@@ -5,6 +5,7 @@ import static io.bulkhead.replication.TestReplica.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -71,8 +72,8 @@ class ForcedRecoveryTest extends GroupFixture {
         group.crash(leader);
 
         second.start();
-        ReplicaStorage.forceRecovery(first.getDirectory());
-        ReplicaStorage.forceRecovery(second.getDirectory());
+        new RecoveryMarkers(first.getDirectory()).forceRecovery(false);
+        new RecoveryMarkers(second.getDirectory()).forceRecovery(false);
 
         assertThat(group.awaitTermAfter(0).getValues()).isEqualTo(group.getCommittedValues());
         waitUntil(() -> first.getStatus().isReady() && second.getStatus().isReady());
@@ -93,10 +94,48 @@ class ForcedRecoveryTest extends GroupFixture {
         assertThat(group.awaitTermAfter(0).log().getTerm()).isGreaterThan(lastTerm);
     }
 
+    @Test
+    void forcedRecoveryWaitsForTheAnswerOfASlowPeer() throws Exception {
+        group.startAll();
+        group.commitValues(5);
+        TestReplica holder = group.awaitLeader();
+        List<TestReplica> emptied = group.getOthers(holder);
+        for (TestReplica replica : emptied) {
+            group.crash(replica);
+            replica.eraseDisk();
+            group.setDelay(replica, holder, Duration.ofMillis(100));
+            group.setDelay(holder, replica, Duration.ofMillis(100));
+        }
+        waitUntil(() -> holder.getTerm() == null);
+
+        startForced(emptied.toArray(TestReplica[]::new));
+
+        assertThat(group.awaitTermAfter(0).getValues()).isEqualTo(group.getCommittedValues());
+    }
+
+    @Test
+    void restoreDiscardsNothingOfAPeerThatKeptItsDisk() throws Exception {
+        group.startAll();
+        group.commitValues(5);
+        Path backup = directory.resolve("backup");
+        ReplicaStorage.backUp(group.awaitLeader().getDirectory(), backup);
+        group.commitValues(5);
+        List<TestReplica> emptied = group.getOthers(group.awaitLeader());
+        group.stopAll();
+        for (TestReplica replica : emptied) {
+            replica.eraseDisk();
+            ReplicaStorage.restore(backup, "group", replica.getDirectory());
+        }
+
+        group.startAll();
+
+        assertThat(group.awaitTermAfter(0).getValues()).isEqualTo(group.getCommittedValues());
+    }
+
     private void startForced(TestReplica... replicas) throws Exception {
         for (TestReplica replica : replicas) {
             replica.start();
-            ReplicaStorage.forceRecovery(replica.getDirectory());
+            new RecoveryMarkers(replica.getDirectory()).forceRecovery(false);
         }
     }
 

@@ -32,7 +32,7 @@ class RecoveryTest extends GroupFixture {
     void withoutTheGateAnOldDiskLosesAcknowledgedWrites() throws Exception {
         TestReplica forgetful = loseMajorityOfWrites();
 
-        ReplicaStorage.forceRecovery(forgetful.getDirectory());
+        new RecoveryMarkers(forgetful.getDirectory()).forceRecovery(false);
 
         assertThat(group.getCommittedValues()).hasSize(25);
         assertThat(group.awaitTermAfter(0).getValues()).hasSize(5);

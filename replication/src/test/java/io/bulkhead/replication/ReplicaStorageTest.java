@@ -91,7 +91,7 @@ class ReplicaStorageTest extends GroupFixture {
         assertThatThrownBy(() -> ReplicaStorage.restore(backup, "other", directory.resolve("new")))
                 .hasMessageContaining("is a backup of group group, not of other");
         assertThat(directory.resolve("new")).isEmptyDirectory();
-        assertThatThrownBy(() -> ReplicaStorage.forceRecovery(replicaDirectory))
+        assertThatThrownBy(() -> new RecoveryMarkers(replicaDirectory).forceRecovery(false))
                 .hasMessageContaining("no replica is recovering");
     }
 
@@ -105,8 +105,8 @@ class ReplicaStorageTest extends GroupFixture {
         group.get(1).start();
         assertStaysLeaderless();
 
-        ReplicaStorage.forceRecovery(group.get(0).getDirectory());
-        ReplicaStorage.forceRecovery(group.get(1).getDirectory());
+        new RecoveryMarkers(group.get(0).getDirectory()).forceRecovery(false);
+        new RecoveryMarkers(group.get(1).getDirectory()).forceRecovery(false);
 
         assertThat(group.awaitTermAfter(0).getValues()).isEqualTo(group.getCommittedValues());
     }

@@ -19,6 +19,8 @@ import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaTest extends GroupFixture {
     @Test
@@ -161,20 +163,21 @@ class ReplicaTest extends GroupFixture {
         assertThatThrownBy(other::start).hasMessageContainingAll("group=group", "group=other");
     }
 
-    /** Releases 0.2.0 and 0.3.0 refuse every identity but that of format 1. */
-    @Test
-    void marksTheDirectoryOfAnEarlierReleaseWithItsVersion() throws Exception {
+    /** Each release refuses the identity of a later format. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "2"})
+    void marksTheDirectoryOfAnEarlierReleaseWithItsVersion(String format) throws Exception {
         group.startAll();
         group.commitValues(10);
         group.stopAll();
         Path identity = group.get(0).getDirectory().resolve(ReplicaDirectory.IDENTITY_FILE);
         String description = Files.readAllLines(identity).get(0);
-        Files.writeString(identity, ReplicaDirectory.addChecksum(description.replaceFirst("\\d+", "1")));
+        Files.writeString(identity, ReplicaDirectory.addChecksum(description.replaceFirst("\\d+", format)));
 
         group.startAll();
 
         group.assertHoldsAllValues(group.get(0));
-        assertThat(identity).content().startsWith("format=2 ");
+        assertThat(identity).content().startsWith("format=3 ");
     }
 
     @Test

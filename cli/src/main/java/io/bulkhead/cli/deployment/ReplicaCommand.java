@@ -1,14 +1,15 @@
 package io.bulkhead.cli.deployment;
 
-import io.bulkhead.agreement.DiskStore;
 import io.bulkhead.deployment.Certificates;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.ReplicaReplacement;
-import io.bulkhead.replication.ReplicaStorage;
+import io.bulkhead.replication.RecoveryMarkers;
+import io.bulkhead.replication.RecoveryMarkers.Permission;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,6 +20,9 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "replica", description = "Replaces a lost replica, or forces the recovery of its group.")
 public final class ReplicaCommand {
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(8);
+    private static final long POLL_INTERVAL_MS = 50;
+
     @Spec
     private CommandSpec spec;
 
@@ -38,10 +42,12 @@ public final class ReplicaCommand {
                             description = "The new machine, if its name or address differs.")
                     @Nullable
                     String host,
+            @Option(names = "--yes", description = "Proceed although only this replica has some log entries.")
+                    boolean isConfirmed,
             @Parameters(paramLabel = "REPLICA", description = "For example controller-parent-2.") String name)
             throws IOException {
         Deployment deployment = Deployment.open(directory);
-        ReplicaReplacement.Changes changes = new ReplicaReplacement(deployment, name).replace(host);
+        ReplicaReplacement.Changes changes = new ReplicaReplacement(deployment, name).replace(host, isConfirmed);
         var output = spec.commandLine().getOut();
         if (deployment.isExternal()) {
             output.println("Send " + deployment.getRequestFile(name)
@@ -66,16 +72,36 @@ public final class ReplicaCommand {
 
     @Command(
             name = "force-recovery",
-            description = "Lets a recovering replica proceed without its absent peer."
-                    + " Writes that only the absent peer has are lost.")
+            description = "Lets a recovering replica proceed without its absent peer, or after several were replaced."
+                    + " It keeps all that the answering replicas have. Writes that only the absent peer has are lost.")
     void forceRecovery(
+            @Option(
+                            names = "--yes",
+                            description = "In the parent: proceed although two other disks have lost their data.")
+                    boolean isConfirmed,
             @Parameters(paramLabel = "DIRECTORY", description = "The running replica's directory.") Path directory)
-            throws IOException {
+            throws IOException, InterruptedException {
         ProcessDirectory replica = new ProcessDirectory(directory);
-        if (replica.readConfig(ControllerConfig.class).isParent()) {
-            DiskStore.forceRecovery(replica.getDataDirectory());
-        } else {
-            ReplicaStorage.forceRecovery(replica.getDataDirectory());
+        String name = replica.readConfig(ControllerConfig.class).name();
+        RecoveryMarkers markers = new RecoveryMarkers(replica.getDataDirectory());
+        markers.forceRecovery(isConfirmed);
+        long deadlineNs = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+        while (markers.readPermission() != Permission.NONE && System.nanoTime() - deadlineNs < 0) {
+            Thread.sleep(POLL_INTERVAL_MS);
         }
+        boolean isRefused = markers.readPermission() == Permission.NONE;
+        var output = spec.commandLine().getOut();
+        if (!markers.isRecovering()) {
+            output.println(name + " has recovered.");
+            return;
+        }
+        markers.readReport().lines().forEach(output::println);
+        if (isRefused) {
+            throw new IOException(
+                    "two replicas have lost their data, so the one that does not answer may have the only copy of"
+                            + " acknowledged requests. Start it, or repeat the command with --yes to discard them");
+        }
+        output.println(name + " is still recovering, and proceeds once it has all that the answering replicas have."
+                + " It needs a majority of them; force the others that are recovering too.");
     }
 }

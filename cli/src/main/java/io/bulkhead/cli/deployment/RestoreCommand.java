@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "restore",
         description =
-                "Fills one empty replica from a backup of its group. Stop the whole group and remove its data first."
+                "Fills one empty replica from a backup of its group. Stop the whole group and move its data aside first."
                         + " In the parent, restore the same backup to every replica.")
 public final class RestoreCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "DIRECTORY", description = "The replica's directory.")

@@ -105,6 +105,11 @@ final class LyingReplica implements ParentDecorator {
             }
 
             @Override
+            public boolean wasSignedByReplica(int replica, ByteString digest, ByteString signature) {
+                return keyring.wasSignedByReplica(replica, digest, signature);
+            }
+
+            @Override
             public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
                 return keyring.isSignedByReplica(replica, digest, signature);
             }

@@ -10,6 +10,7 @@ import io.bulkhead.agreement.Keyring;
 import io.bulkhead.agreement.Quorums;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.SignedInput;
+import io.bulkhead.replication.RecoveryMarkers.Permission;
 import io.bulkhead.simulator.runtime.Endpoint;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Four replicas with their disks and connections. At most one of them, which is fixed for the run, ever lies. */
 public final class ReplicaGroup {
@@ -148,8 +150,10 @@ public final class ReplicaGroup {
         processes[index].getHost().kill();
     }
 
-    public void forceRecovery(int index) {
-        processes[index].getInstances().forEach(instance -> instance.call(Agreement::forceRecovery));
+    public void forceRecovery(int index, Permission permission) {
+        processes[index]
+                .getInstances()
+                .forEach(instance -> instance.call(agreement -> agreement.permitRecovery(permission)));
     }
 
     /** Revokes the replica's key, and starts it with a new one and an empty disk. */
@@ -168,6 +172,13 @@ public final class ReplicaGroup {
             }
 
             @Override
+            public boolean wasSignedByReplica(int replica, ByteString digest, ByteString signature) {
+                return IntStream.rangeClosed(0, Collections.frequency(replacedIndexes, replica))
+                        .anyMatch(count ->
+                                signature.equals(getKeys(replica, count).sign(digest)));
+            }
+
+            @Override
             public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
                 return signature.equals(getKeys(replica).sign(digest));
             }
@@ -181,8 +192,11 @@ public final class ReplicaGroup {
     }
 
     private SimulatedKeys getKeys(int index) {
-        return new SimulatedKeys(
-                SimulatedKeys.ofReplica(index).name() + "'".repeat(Collections.frequency(replacedIndexes, index)));
+        return getKeys(index, Collections.frequency(replacedIndexes, index));
+    }
+
+    private static SimulatedKeys getKeys(int index, int replacementCount) {
+        return new SimulatedKeys(SimulatedKeys.ofReplica(index).name() + "'".repeat(replacementCount));
     }
 
     /** Kills the replica if it runs, and starts it again. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.agreement.AgreementStatus.Role;
 import io.bulkhead.agreement.PeerFault;
 import io.bulkhead.agreement.Quorums;
+import io.bulkhead.replication.RecoveryMarkers.Permission;
 import io.bulkhead.simulator.agreement.ReplicaGroup.DiskFault;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Crashes and lost disks. The group's checker verifies that no committed append is lost. */
 class RestartTest {
@@ -91,14 +92,29 @@ class RestartTest {
     }
 
     /** To replica 0, a liar that does not answer looks like a slow honest peer with the only other copy of a commit. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void restartedReplicaRecoversWhileAPeerWithholdsItsAnswer() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedReplicaWaitsForAWithheldAnswerUntilTheOperatorActs(boolean replacesPeer) {
         group.replicas.setDropping(3, 0, true);
-
         group.replicas.restartReplica(0, DiskFault.KEPT);
+        group.runWithLoad(30 * SECOND_NS);
+        assertThat(group.getProcess(0).getStatus().role()).isEqualTo(Role.RECOVERING);
+        assertThat(group.getProcess(0).getStatus().peerFaults()).isEqualTo(Map.of(3, PeerFault.UNREACHABLE));
+        group.commitInput(1_000);
 
-        waitForRole(0, Role.WITNESS);
+        if (replacesPeer) {
+            group.replicas.setDropping(3, 0, false);
+            group.replicas.replaceReplica(3);
+        } else {
+            group.replicas.forceRecovery(0, Permission.FORCED);
+            group.getProcess(3).getHost().kill();
+        }
+
+        group.waitUntil(
+                "replica 0 is ready",
+                15_000,
+                () -> group.getProcess(0).getStatus().isReady());
+        group.retryInputs(3_000);
     }
 
     @Test
@@ -108,7 +124,7 @@ class RestartTest {
         group.scheduler.runFor(5 * SECOND_NS);
         assertThat(group.getProcess(0).getStatus().role()).isEqualTo(Role.RECOVERING);
 
-        group.replicas.forceRecovery(0);
+        group.replicas.forceRecovery(0, Permission.FORCED);
         group.retryInputs(15_000);
     }
 
