@@ -30,13 +30,12 @@ public final class QueueModel {
     /** Bounds the time for which a domain can hold capacity by claiming a high latency. */
     private static final long MAX_DRAINED_LATENCY_US = 10_000_000;
 
-    private static final long MIN_FRAME_BYTES = 60;
+    private static final long MAX_EXPEDITED_DELAY_MS = 750;
+
+    /** An empty UDP datagram that a virtual interface has not padded. A label lengthens no frame by a larger share. */
+    private static final long MIN_FRAME_BYTES = 42;
+
     private static final long LABELLED_FRAME_BYTES = MIN_FRAME_BYTES + 4;
-
-    /** A meter counts a frame before the switch pushes its two labels, so a host gets 15/16 of 15/16 of a reservation. */
-    private static final long HOST_SHARE_NUMERATOR = MIN_FRAME_BYTES * MIN_FRAME_BYTES;
-
-    private static final long HOST_SHARE_DENOMINATOR = LABELLED_FRAME_BYTES * LABELLED_FRAME_BYTES;
 
     private static final long FLOW_BURST_MS = 100;
 
@@ -46,7 +45,7 @@ public final class QueueModel {
     /** Five full-size frames. */
     private static final long MAX_EXTRA_BURST_KBIT = 64;
 
-    private static final long PROBE_BITS = MIN_FRAME_BYTES * Byte.SIZE;
+    private static final long PROBE_BITS = 60 * Byte.SIZE;
     private static final long PROBE_RATE_KBPS = 1;
 
     /** The least average interval between a route's probes, of all kinds together, that its hops have room for. */
@@ -55,15 +54,12 @@ public final class QueueModel {
     private QueueModel() {}
 
     /**
-     * Returns the longest time that a packet spends in the queues of its whole path. Strict priority has no bound of its own.
-     * These hold on one congested link if EXPEDITED has at most a third of it, and the classes above BULK at most two thirds.
+     * Returns the longest time that a packet spends in the queues of its whole path. Reserved traffic in frames of at least 128
+     * bytes keeps a link with the default headroom 75% busy. So simultaneous bursts on it take under 0.75 s, and a lower class,
+     * which the higher ones leave a quarter of the link, waits at most four times as long.
      */
     public static long getMaxDelayMs(int queueClass) {
-        return switch (queueClass) {
-            case QueueClasses.EXPEDITED -> 500;
-            case QueueClasses.STANDARD -> 1_500;
-            default -> MAX_DELAY_MS;
-        };
+        return queueClass == QueueClasses.EXPEDITED ? MAX_EXPEDITED_DELAY_MS : MAX_DELAY_MS;
     }
 
     /** Returns how long the packets on a path or leg with {@code latencyUs} need beyond their time in queues. */
@@ -76,12 +72,12 @@ public final class QueueModel {
         return hopRateKbps == 1 && flowLimits.equals(NO_FLOWS) ? 0 : hopRateKbps;
     }
 
-    /** Returns what the host of a flow may send. OpenFlow has only whole kbit/s, and rounding down would drop its packets. */
+    /** Returns what the host of a flow may send. */
     public static MeterLimit getFlowLimit(long bandwidthKbps) {
         return createFlowLimit(bandwidthKbps, MAX_EXTRA_BURST_KBIT);
     }
 
-    /** Returns the sum of the limits of unknown flows that reserve {@code reservedKbps} together, without their rounding. */
+    /** Returns the sum of the limits of unknown flows that reserve {@code reservedKbps} together. */
     public static MeterLimit estimateFlowLimits(long reservedKbps) {
         return createFlowLimit(reservedKbps, Long.MAX_VALUE);
     }
@@ -90,28 +86,25 @@ public final class QueueModel {
         if (bandwidthKbps <= 0) {
             return MeterLimit.ZERO;
         }
-        long cappedKbps = Math.min(bandwidthKbps, MAX_RATE_KBPS);
-        long rateKbps = divideRoundingUp(cappedKbps * HOST_SHARE_NUMERATOR, HOST_SHARE_DENOMINATOR);
-        long extraKbit = Math.max(MIN_BURST_KBIT, Math.min(cappedKbps * EXTRA_BURST_MS / 1000, maxExtraBurstKbit));
+        long rateKbps = Math.min(bandwidthKbps, MAX_RATE_KBPS);
+        long extraKbit = Math.max(MIN_BURST_KBIT, Math.min(rateKbps * EXTRA_BURST_MS / 1000, maxExtraBurstKbit));
         return new MeterLimit(rateKbps, rateKbps * FLOW_BURST_MS / 1000 + extraKbit);
     }
 
     /**
      * Returns the limit of a hop, which passes all that the meters of its flows have passed, and the route's probes.
      *
-     * @param flowLimits the sum of the flows' {@link #getFlowLimit}. An unknown (zero) or impossible one is estimated.
+     * @param flowLimits the sum of the flows' {@link #getFlowLimit}. An unknown (zero) burst is estimated, and an impossible one is capped.
      */
     public static MeterLimit getHopLimit(long reservedKbps, MeterLimit flowLimits, int queueClass) {
         long cappedKbps = Math.min(reservedKbps, MAX_RATE_KBPS);
-        MeterLimit estimate = estimateFlowLimits(cappedKbps);
-        long flowRateKbps = Math.max(estimate.rateKbps(), Math.min(flowLimits.rateKbps(), cappedKbps));
         long flowBurstKbit = flowLimits.burstKbit() < MIN_BURST_KBIT
-                ? estimate.burstKbit()
+                ? estimateFlowLimits(cappedKbps).burstKbit()
                 : Math.min(flowLimits.burstKbit(), MIN_BURST_KBIT * cappedKbps);
-        long backlogKbit = divideRoundingUp(flowRateKbps * getMaxDelayMs(queueClass), 1000);
+        long backlogKbit = divideRoundingUp(cappedKbps * getMaxDelayMs(queueClass), 1000);
         long probeBurstKbit = divideRoundingUp(PROBE_BURST_COUNT * PROBE_BITS, 1000);
         return new MeterLimit(
-                addLabel(flowRateKbps) + PROBE_RATE_KBPS, addLabel(flowBurstKbit + backlogKbit) + probeBurstKbit);
+                addLabel(cappedKbps) + PROBE_RATE_KBPS, addLabel(flowBurstKbit + backlogKbit) + probeBurstKbit);
     }
 
     /** As {@link #getHopLimit(long, MeterLimit, int)}, for unknown flows. */
@@ -119,15 +112,10 @@ public final class QueueModel {
         return getHopLimit(reservedKbps, MeterLimit.ZERO, queueClass);
     }
 
-    /** Returns the least bandwidth whose {@link #getFlowLimit} has {@code flowRateKbps}. */
-    public static long getMinBandwidthKbps(long flowRateKbps) {
-        long cappedKbps = Math.max(1, Math.min(flowRateKbps, MAX_RATE_KBPS));
-        return (cappedKbps - 1) * HOST_SHARE_DENOMINATOR / HOST_SHARE_NUMERATOR + 1;
-    }
-
-    /** Returns the reservation of a hop whose meter has {@code hopRateKbps}. It includes the rounding of the flows' rates. */
-    public static long estimateReservationKbps(long hopRateKbps) {
-        return getMinBandwidthKbps((hopRateKbps - PROBE_RATE_KBPS) * MIN_FRAME_BYTES / LABELLED_FRAME_BYTES);
+    /** Returns the reservation for which {@link #getHopLimit} has {@code hopRateKbps}. */
+    public static long computeReservedKbps(long hopRateKbps) {
+        return Math.max(
+                1, Math.min((hopRateKbps - PROBE_RATE_KBPS) * MIN_FRAME_BYTES / LABELLED_FRAME_BYTES, MAX_RATE_KBPS));
     }
 
     /** A hop's meter counts the route label. */

@@ -140,7 +140,7 @@ class ForwardingTest {
         dataPlane.requestHopCounters(7, null);
         domain.runEvents();
 
-        assertThat(passedCount).isEqualTo(20);
+        assertThat(passedCount).isEqualTo(35);
         assertThat(replica.countersByRound.get(7L)).containsExactly(new HopCounter(FIRST_BOUNDARY, ROUTE, passedCount));
     }
 

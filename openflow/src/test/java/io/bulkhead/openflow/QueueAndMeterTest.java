@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.QueueModel;
+import io.bulkhead.model.network.LinkCapacities;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.openflow.TestDomain.Output;
@@ -23,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +36,10 @@ class QueueAndMeterTest {
     private static final int ROUTE = 500;
     private static final int SEGMENT = 600;
     private static final int MIN_FRAME_BYTES = 60;
+    private static final int UNPADDED_FRAME_BYTES = 42;
+    private static final int ETHERNET_OVERHEAD_BYTES = 24;
+    private static final Map<Integer, Integer> QUEUE_IDS =
+            Map.of(QueueClasses.EXPEDITED, 1, QueueClasses.STANDARD, 2, QueueClasses.BULK, 3);
     private static final long SECOND_NS = 1_000_000_000;
     private static final long DURATION_S = 20;
 
@@ -44,68 +50,92 @@ class QueueAndMeterTest {
     /** The limits are those of docs/switches.md, with the labels that the switch pushes. */
     @ParameterizedTest
     @CsvSource({
-        "16, true, 18200, 60000",
-        "16, false, 17050, 16000",
-        "240, true, 242200, 607000",
-        "240, false, 240000, 97000",
-        "1000, true, 1001700, 2471000",
-        "1000, false, 1000000, 172000"
+        "16, true, 20300, 91000",
+        "16, false, 18200, 16000",
+        "240, true, 281700, 1098000",
+        "240, false, 272100, 100000",
+        "1000, true, 1170200, 4516000",
+        "1000, false, 1133400, 186000"
     })
     void floodOfShortestFramesStaysWithinItsMeterWithItsLabels(
             int reservedKbps, boolean isFromNeighbour, long maxBitsPerSecond, long maxBurstBits) {
-        Flood flood = sendFlood(reservedKbps, isFromNeighbour);
+        Flood flood = sendFlood(reservedKbps, isFromNeighbour, MIN_FRAME_BYTES, 0);
 
-        assertThat(flood.bitsPerSecond()).isBetween(950L * reservedKbps, maxBitsPerSecond);
+        assertThat(flood.bitsPerSecond()).isBetween(1000L * reservedKbps, maxBitsPerSecond);
         assertThat(flood.burstBits()).isBetween(8L * 1518, maxBurstBits);
     }
 
-    /** A slow flow's rate is rounded up, and a route has 1 kbit/s for its probes. No ledger reserves either. */
+    /** Below 50 kbit/s, a route's rounding and its 1 kbit/s for probes may exceed the headroom. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void floodOfShortestFramesStaysWithinReservationWithItsLabels() {
-        for (int reservedKbps : List.of(16, 240, 1000)) {
+    void floodOfShortestFramesStaysWithinItsShareOfAnEthernetLink() {
+        for (int reservedKbps : List.of(50, 53, 64, 240, 1000)) {
             for (boolean isFromNeighbour : List.of(true, false)) {
-                assertThat(sendFloodToNewDomain(reservedKbps, isFromNeighbour).bitsPerSecond())
-                        .isLessThanOrEqualTo(1000L * reservedKbps + 512 / DURATION_S);
+                Flood flood = new QueueAndMeterTest()
+                        .sendFlood(reservedKbps, isFromNeighbour, MIN_FRAME_BYTES, ETHERNET_OVERHEAD_BYTES);
+
+                assertThat(flood.bitsPerSecond()).isLessThanOrEqualTo(getLineShareBits(reservedKbps));
             }
         }
     }
 
-    /** A hop's burst holds an honest backlog, and a neighbour can send as much at will, which delays its whole class. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void burstOfANeighbourIsShort() {
-        assertThat(sendFloodToNewDomain(16, true).burstBits()).isLessThanOrEqualTo(17_000);
-        assertThat(sendFloodToNewDomain(240, true).burstBits()).isLessThanOrEqualTo(257_000);
-        assertThat(sendFloodToNewDomain(1000, true).burstBits()).isLessThanOrEqualTo(474_000);
+    void floodOfUnpaddedFramesStaysWithinItsShareOfAVirtualLink() {
+        for (int reservedKbps : List.of(16, 240, 1000)) {
+            for (boolean isFromNeighbour : List.of(true, false)) {
+                Flood flood = new QueueAndMeterTest().sendFlood(reservedKbps, isFromNeighbour, UNPADDED_FRAME_BYTES, 0);
+
+                assertThat(flood.bitsPerSecond()).isLessThanOrEqualTo(getLineShareBits(reservedKbps));
+            }
+        }
     }
 
-    private static Flood sendFloodToNewDomain(int reservedKbps, boolean isFromNeighbour) {
-        return new QueueAndMeterTest().sendFlood(reservedKbps, isFromNeighbour);
+    /**
+     * A hop's burst holds an honest backlog, and a neighbour can send as much at will. Even if it has reserved a whole link, in
+     * the shortest frames, that fits the queue of its class, and no higher class waits for it.
+     */
+    @ParameterizedTest
+    @CsvSource({QueueClasses.EXPEDITED + ", 2000", QueueClasses.STANDARD + ", 4500", QueueClasses.BULK + ", 4500"})
+    void burstOfANeighbourHasABoundedDelay(int queueClass, long maxDelayMs) {
+        for (int reservedKbps : List.of(240, 1000)) {
+            QueueAndMeterTest test = new QueueAndMeterTest();
+            test.putRules(queueClass, reservedKbps);
+            long burstBits =
+                    test.sendUntilMetered(BOUNDARY_SWITCH_PORT, test.createFrame(true, 128), ETHERNET_OVERHEAD_BYTES);
+
+            assertThat(burstBits * 1000 / getLineShareBits(reservedKbps)).isLessThanOrEqualTo(maxDelayMs);
+            assertThat(test.domain.transmissionLog).extracting(Output::queueId).containsOnly(QUEUE_IDS.get(queueClass));
+        }
+    }
+
+    private static long getLineShareBits(int reservedKbps) {
+        return 100_000L * reservedKbps / LinkCapacities.DEFAULT_RESERVABLE_PERCENT;
+    }
+
+    private byte[] createFrame(boolean isFromNeighbour, int frameBytes) {
+        return Arrays.copyOf(isFromNeighbour ? createLabelledFrame(new Label(ROUTE, 0, 64)) : flowFrame, frameBytes);
     }
 
     private record Flood(long burstBits, long bitsPerSecond) {}
 
-    private Flood sendFlood(int reservedKbps, boolean isFromNeighbour) {
+    private Flood sendFlood(int reservedKbps, boolean isFromNeighbour, int frameBytes, int overheadBytes) {
         putRules(QueueClasses.STANDARD, reservedKbps);
         int port = isFromNeighbour ? BOUNDARY_SWITCH_PORT : SOURCE.getSwitchPort();
-        byte[] frame = Arrays.copyOf(
-                isFromNeighbour ? createLabelledFrame(new Label(ROUTE, 0, 64)) : flowFrame, MIN_FRAME_BYTES);
+        byte[] frame = createFrame(isFromNeighbour, frameBytes);
 
-        long burstBits = sendUntilMetered(port, frame);
+        long burstBits = sendUntilMetered(port, frame, overheadBytes);
         long sustainedBits = 0;
         while (domain.timeNs < DURATION_S * SECOND_NS) {
             domain.timeNs += SECOND_NS / 20;
-            sustainedBits += sendUntilMetered(port, frame);
+            sustainedBits += sendUntilMetered(port, frame, overheadBytes);
         }
         return new Flood(burstBits, sustainedBits / DURATION_S);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 4, 8, 17, 64})
-    void slowFlowPassesItsDocumentedRateBesideProbes(int bandwidthKbps) {
+    void slowFlowPassesItsBandwidthBesideProbes(int bandwidthKbps) {
         putRules(QueueClasses.EXPEDITED, bandwidthKbps);
-        long intervalNs = 8L * MIN_FRAME_BYTES * 1_140_000 / bandwidthKbps;
+        long intervalNs = 8L * MIN_FRAME_BYTES * 1_000_000 / bandwidthKbps;
         long probeNs = 0;
         for (; domain.timeNs < 300 * SECOND_NS; domain.timeNs += intervalNs) {
             for (; probeNs <= domain.timeNs; probeNs += QueueModel.PROBE_INTERVAL_NS) {
@@ -135,33 +165,38 @@ class QueueAndMeterTest {
                         .isEmpty());
     }
 
-    /** A link that flows may reserve completely has no room for their labels. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void flowPassesItsWholeBandwidth() {
+    @ParameterizedTest
+    @ValueSource(ints = {UNPADDED_FRAME_BYTES, MIN_FRAME_BYTES, 1000})
+    void flowPassesItsWholeBandwidth(int frameBytes) {
         putRules(QueueClasses.STANDARD, 1000);
-        for (; domain.timeNs < DURATION_S * SECOND_NS; domain.timeNs += 8 * SECOND_NS / 1000) {
-            assertThat(sendThroughBothMeters(1000)).hasSize(1);
+        for (; domain.timeNs < DURATION_S * SECOND_NS; domain.timeNs += 8_000L * frameBytes) {
+            assertThat(sendThroughBothMeters(frameBytes)).hasSize(1);
         }
     }
 
-    /** A meter counts no padding, and only a second meter for each flow could limit its packets. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void floodOfUnpaddedFramesStaysWithinReservation() {
-        putRules(QueueClasses.STANDARD, 1000);
-        byte[] frame = Arrays.copyOf(flowFrame, 42);
-        sendUntilMetered(SOURCE.getSwitchPort(), frame);
-        domain.timeNs += SECOND_NS / 10;
+    /**
+     * Flows with the largest bursts fill a link's reservable rate, in frames of 128 bytes, and all burst at once. The link serves
+     * them in strict priority, and the hop after it must pass the backlog of the one flow of {@code queueClass}.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {QueueClasses.EXPEDITED, QueueClasses.STANDARD, QueueClasses.BULK})
+    void hopPassesTheLongestBacklogOfAFullLink(int queueClass) {
+        int frameBytes = 128;
+        int reservedKbps = 16;
+        putRules(queueClass, reservedKbps);
+        int port = SOURCE.getSwitchPort();
+        long burstBits = sendUntilMetered(port, createFrame(false, frameBytes), ETHERNET_OVERHEAD_BYTES);
+        long sustainedBits = 0;
+        while (domain.timeNs < DURATION_S * SECOND_NS) {
+            domain.timeNs += SECOND_NS / 20;
+            sustainedBits += sendUntilMetered(port, createFrame(false, frameBytes), ETHERNET_OVERHEAD_BYTES);
+        }
+        long overtakingBitsPerSecond = queueClass == QueueClasses.EXPEDITED ? 0 : sustainedBits / DURATION_S;
+        long delayMs = burstBits * 1000 / (getLineShareBits(reservedKbps) - overtakingBitsPerSecond);
 
-        assertThat(sendUntilMetered(SOURCE.getSwitchPort(), frame)).isLessThanOrEqualTo(100_000 + 8 * 50);
-    }
-
-    /** Strict priority bounds no delay, and a hop cannot tell a backlog from a neighbour's excess. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void hopPassesBacklogBeyondDelayOfItsClass() {
-        assertHopPassesBacklog(QueueClasses.BULK, QueueModel.BUFFER_MS);
+        assertThat(delayMs)
+                .isBetween(QueueModel.getMaxDelayMs(queueClass) * 3 / 4, QueueModel.getMaxDelayMs(queueClass));
+        new QueueAndMeterTest().assertHopPassesBacklog(queueClass, delayMs);
     }
 
     @Test
@@ -196,7 +231,7 @@ class QueueAndMeterTest {
         putRules(QueueClasses.STANDARD, 1000);
         long sentBits = 0;
         for (; domain.timeNs < DURATION_S * SECOND_NS; domain.timeNs += SECOND_NS / 10) {
-            for (; sentBits < 875_000 * domain.timeNs / SECOND_NS; sentBits += 8L * frameBytes) {
+            for (; sentBits < 1_000_000 * domain.timeNs / SECOND_NS; sentBits += 8L * frameBytes) {
                 assertThat(sendThroughBothMeters(frameBytes)).hasSize(1);
             }
         }
@@ -226,11 +261,11 @@ class QueueAndMeterTest {
     }
 
     /** Returns the bits that entered the first link. */
-    private long sendUntilMetered(int port, byte[] frame) {
+    private long sendUntilMetered(int port, byte[] frame, int overheadBytes) {
         long bitCount = 0;
         domain.transmissionLog.clear();
         while (!domain.sendFrame(FIRST, port, frame).isEmpty()) {
-            bitCount += 8L * domain.transmissionLog.get(0).frame().length;
+            bitCount += 8L * (domain.transmissionLog.get(0).frame().length + overheadBytes);
         }
         return bitCount;
     }

@@ -56,8 +56,7 @@ class RuleDecodingTest {
             SwitchRules rules = decodeRules(
                     tables -> tables.putIngress(MATCH, QueueClasses.BULK, rateKbps, new IngressEntry(7, START), null));
 
-            assertThat(rules.ingresses().get(0).rateKbps())
-                    .isBetween(rateKbps - SwitchRules.MAX_RATE_ERROR_KBPS, rateKbps);
+            assertThat(rules.ingresses().get(0).rateKbps()).isEqualTo(rateKbps);
         }
     }
 

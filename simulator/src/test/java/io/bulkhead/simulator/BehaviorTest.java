@@ -320,6 +320,6 @@ class BehaviorTest {
         fixture.runForMs(10);
 
         // The burst of a hop of priority 0 holds its flow's burst, 3 s of its rate, and 32 probes.
-        assertThat(admittedKbit.get()).isBetween(hasMeters ? 2_950 : 10_000, hasMeters ? 3_010 : 10_000);
+        assertThat(admittedKbit.get()).isBetween(hasMeters ? 3_440 : 10_000, hasMeters ? 3_500 : 10_000);
     }
 }

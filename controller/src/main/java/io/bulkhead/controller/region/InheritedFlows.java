@@ -151,7 +151,6 @@ final class InheritedFlows implements RouteTable.Listener {
             }
         }
         getInherited(flow).reportedStatus = null;
-        getInherited(flow).assignedBandwidthsKbps = assignment.getBandwidthsKbpsList();
         getInherited(flow).ownsAdoptedEntry |= assignment.getProvisionalKey() != flow.key;
         // A flow that was listed under both keys is assigned twice, and only the first is about its child's paths.
         if (getInherited(flow).needsAssignment || assignment.getProvisionalKey() != flow.key) {

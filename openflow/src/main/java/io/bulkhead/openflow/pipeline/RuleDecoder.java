@@ -2,6 +2,7 @@ package io.bulkhead.openflow.pipeline;
 
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 
+import com.google.common.primitives.Longs;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.IpProtocol;
@@ -145,7 +146,7 @@ final class RuleDecoder {
                     boundaryPort.getNumber(),
                     label,
                     actions.queueClass,
-                    QueueModel.estimateReservationKbps(getMeteredRateKbps(entry)),
+                    QueueModel.computeReservedKbps(getMeteredRateKbps(entry)),
                     createStart(actions)));
         } else if (source != null && FlowMods.getTable(entry) == Pipeline.PORT_TABLE) {
             addIngressEntry(source, entry);
@@ -180,7 +181,10 @@ final class RuleDecoder {
             entries.add(new IngressEntry(FlowMods.getCookie(standby), createStart(new Actions(standby))));
         }
         return new IngressRule(
-                match, actions.queueClass, QueueModel.getMinBandwidthKbps(getMeteredRateKbps(active)), entries);
+                match,
+                actions.queueClass,
+                Longs.constrainToRange(getMeteredRateKbps(active), 1, QueueModel.MAX_RATE_KBPS),
+                entries);
     }
 
     private LegStart createStart(Actions actions) {

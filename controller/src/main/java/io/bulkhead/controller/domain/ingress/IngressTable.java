@@ -214,8 +214,9 @@ public final class IngressTable {
         flow.epoch = request.getEpoch();
         flow.receivedEpoch = request.getEpoch();
         flow.pathsRevision = assignment.getPathsRevision();
-        for (FlowPath path : flow.paths) {
-            assignment.getBandwidthsKbpsList().forEach(kbps -> resources.correctBandwidth(path, kbps));
+        if (flow.pathsRevision == request.getRevision()) {
+            flow.paths.forEach(
+                    path -> resources.raiseBandwidth(path, request.getSpec().getBandwidthKbps()));
         }
         putEntries(flow);
         markChanged(flow);

@@ -85,11 +85,10 @@ public final class PathResources {
         return createPath(flow, stored.getVersion(), leg, stored.getRouteLabel(), stored.getBandwidthKbps());
     }
 
-    /** Replaces the estimate that an adopted path took from its meter, if {@code bandwidthKbps} gives that meter too. */
-    void correctBandwidth(FlowPath path, int bandwidthKbps) {
-        int errorKbps = bandwidthKbps - path.bandwidthKbps;
-        if (errorKbps > 0 && errorKbps <= DataPlane.SwitchRules.MAX_RATE_ERROR_KBPS) {
-            interior.reserve(path.getLeg(), errorKbps);
+    /** An adopted path has its meter's rate, which is too low if the meter was throttled, or written before 0.5.0. */
+    void raiseBandwidth(FlowPath path, int bandwidthKbps) {
+        if (bandwidthKbps > path.bandwidthKbps) {
+            interior.reserve(path.getLeg(), bandwidthKbps - path.bandwidthKbps);
             path.bandwidthKbps = bandwidthKbps;
         }
     }

@@ -33,9 +33,6 @@ public final class InheritedFlow {
     /** The region has lost state, so the request and {@link #epoch} may be old until a FlowAssignment replaces them. */
     public boolean needsAssignment;
 
-    /** The latest FlowAssignment.bandwidths_kbps. */
-    public List<Integer> assignedBandwidthsKbps = List.of();
-
     /** The parent has recognized a child's entry as this flow's, and not that of another with the same match. */
     public boolean ownsAdoptedEntry;
 

@@ -108,10 +108,8 @@ final class DomainRecovery {
         FlowAssignment.Builder assignment = FlowAssignment.newBuilder()
                 .setProvisionalKey(status.getFlowKey())
                 .setRequest(Committer.createRequest(direction, direction.getSpec(), direction.getRevision()))
-                .setPathsRevision(isRevisionKnown(direction, status) ? direction.getPathsRevision() : 0)
-                .addBandwidthsKbps(direction.getSpec().getBandwidthKbps());
+                .setPathsRevision(isRevisionKnown(direction, status) ? direction.getPathsRevision() : 0);
         for (Path path : direction.copyHeldPaths()) {
-            assignment.addBandwidthsKbps(path.bandwidthKbps);
             if (path.getState() == PathState.OFFERED
                     && status.getPathsList().stream().anyMatch(live -> live.getVersion() == path.version)) {
                 assignment.setPathsRevision(direction.getOfferedRevision());

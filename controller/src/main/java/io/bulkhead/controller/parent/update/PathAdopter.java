@@ -215,21 +215,10 @@ final class PathAdopter {
         return hasProvisionalKey(surveyed) && isKnown ? direction.getPathsRevision() : surveyed.getPathsRevision();
     }
 
-    /** A meter gives a little less than its path's bandwidth, which may be that of an earlier request. */
-    private static int resolveBandwidthKbps(Flow direction, int listedKbps) {
-        InheritedFlow inherited = direction.getInherited();
-        return Stream.concat(
-                        Stream.of(direction.getSpec().getBandwidthKbps()),
-                        inherited == null ? Stream.empty() : inherited.assignedBandwidthsKbps.stream())
-                .filter(kbps -> kbps >= listedKbps && kbps - listedKbps <= DataPlane.SwitchRules.MAX_RATE_ERROR_KBPS)
-                .findFirst()
-                .orElse(listedKbps);
-    }
-
     private @Nullable Path addPath(Flow direction, SurveyedPath listed, long nowNs) {
         PathRecord.Builder record = PathRecord.newBuilder()
                 .setVersion(listed.getVersion())
-                .setBandwidthKbps(resolveBandwidthKbps(direction, listed.getBandwidthKbps()))
+                .setBandwidthKbps(listed.getBandwidthKbps())
                 .setFirstLegId(listed.getFirstLegId());
         RouteRecord route = findRoute(direction, listed);
         if (route != null) {
@@ -263,11 +252,8 @@ final class PathAdopter {
                 || traced.getLegIdsList().contains(0L)) {
             return null;
         }
-        // The hops' rates were admitted, so they bound what a lying source can claim. One that a meter gave is
-        // approximate.
+        // The hops' rates were admitted, so they bound what a lying source can claim.
         long earlierKbps = addedKbps.addTo(label, listed.getBandwidthKbps());
-        return earlierKbps + listed.getBandwidthKbps() - DataPlane.SwitchRules.MAX_RATE_ERROR_KBPS <= trace.minRateKbps
-                ? traced
-                : null;
+        return earlierKbps + listed.getBandwidthKbps() <= trace.minRateKbps ? traced : null;
     }
 }
