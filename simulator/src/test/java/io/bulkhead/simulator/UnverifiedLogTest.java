@@ -273,7 +273,6 @@ class UnverifiedLogTest {
 
     /** The new flow starts at a1, and would share the route of the flow from a0. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void newFlowAfterARestoreFailsNoRouteOfALateSwitch() {
         String secondSource = NetworkBuilder.getEndpointId("a", 1);
         FlowSpec kept = chain.putFlow(chain.createFlow("a", "b"), 5_000);

@@ -130,6 +130,9 @@ final class CommandProcessor {
         if (commands.hasUnreadKbps()) {
             unreadSwitches.reserveCapacity(commands.getUnreadKbps());
         }
+        if (commands.getAwaitsRead()) {
+            unreadSwitches.awaitRead();
+        }
         for (Ingress ingress : commands.getIngressesList()) {
             for (IngressPath path : ingress.getPathsList()) {
                 failIfStale(path.getRouteLabel(), nowNs);

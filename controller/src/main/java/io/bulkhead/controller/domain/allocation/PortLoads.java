@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * denies a hold that does not fit beside the stale paths, and closes a port while they overbook it.
  */
 public final class PortLoads {
+    /** For a stale path that was only discarded from an old log. Its route may be valid, so its label is not stale. */
+    public static final int DISCARDED_LABEL = -2;
+
     private static final class Load {
         /** 0 until a Welcome has it. */
         long capacityKbps;

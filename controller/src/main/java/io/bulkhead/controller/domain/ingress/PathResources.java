@@ -2,12 +2,14 @@ package io.bulkhead.controller.domain.ingress;
 
 import io.bulkhead.controller.domain.RetiringPath;
 import io.bulkhead.controller.domain.StoredPath;
+import io.bulkhead.controller.domain.allocation.PortLoads;
 import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.controller.domain.state.LegTable;
 import io.bulkhead.controller.domain.state.LegTable.InstalledLeg;
 import io.bulkhead.controller.domain.state.RouteTable;
 import io.bulkhead.controller.domain.state.RouteTable.Route;
+import io.bulkhead.controller.domain.state.SwitchGenerations;
 import io.bulkhead.controller.domain.state.UpdatePipeline;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.routing.Leg;
@@ -24,6 +26,7 @@ import java.util.Set;
  */
 public final class PathResources {
     private final Interior interior;
+    private final SwitchGenerations generations;
     private final UpdatePipeline pipeline;
     private final LegTable legs;
     private final RouteTable routes;
@@ -34,6 +37,7 @@ public final class PathResources {
 
     public PathResources(DomainContext context) {
         interior = context.interior;
+        generations = context.generations;
         pipeline = context.pipeline;
         legs = context.legs;
         routes = context.routes;
@@ -211,9 +215,12 @@ public final class PathResources {
     }
 
     private void awaitSilentSwitch(RetiringPath retiring, InstalledLeg installed, List<RetiringPath> retiringPaths) {
-        interior.addStalePath(installed.leg, retiring.getBandwidthKbps(), retiring.getRouteLabel());
+        int label = generations.isAhead(installed.leg.getStartSwitch())
+                ? PortLoads.DISCARDED_LABEL
+                : retiring.getRouteLabel();
+        interior.addStalePath(installed.leg, retiring.getBandwidthKbps(), label);
         interior.network.runWhenSettled(installed.leg.getStartSwitch(), retiring.getNeedsNoInteriorLink(), () -> {
-            interior.removeStalePath(installed.leg, retiring.getBandwidthKbps(), retiring.getRouteLabel());
+            interior.removeStalePath(installed.leg, retiring.getBandwidthKbps(), label);
 
             retiringPaths.remove(retiring);
             legs.release(installed);

@@ -61,6 +61,10 @@ public final class UnreadSwitches {
         }
     }
 
+    public void awaitRead() {
+        isHelloAwaited = true;
+    }
+
     private void reserveLink(int link, long bandwidthKbps) {
         long reservedKbps = Math.min(bandwidthKbps, interior.router.getLedger().getResidualKbps(link));
         if (reservedKbps > 0) {

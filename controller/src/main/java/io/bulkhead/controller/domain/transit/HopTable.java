@@ -9,6 +9,7 @@ import io.bulkhead.controller.domain.DomainTable;
 import io.bulkhead.controller.domain.StoredHop;
 import io.bulkhead.controller.domain.StoredHopRates;
 import io.bulkhead.controller.domain.allocation.HoldTable;
+import io.bulkhead.controller.domain.allocation.PortLoads;
 import io.bulkhead.controller.domain.allocation.SwitchAdmission;
 import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.Interior;
@@ -269,8 +270,9 @@ public final class HopTable {
 
     private void createHop(Hop hop, long nowNs) {
         Leg leg = holds.findLeg(hop.getLegId());
-        if (leg == null && generations.isUnread(interior.graph.findPortSwitch(hop.getEntryPort()))) {
-            // The switch may have the hop, although the log has lost it.
+        int entrySwitch = interior.graph.findPortSwitch(hop.getEntryPort());
+        if ((leg == null || generations.isAhead(entrySwitch)) && generations.isUnread(entrySwitch)) {
+            // The switch may have the hop, or another with its label, although the log has lost it.
             reports.addUnconfirmedRoute(hop.getRouteLabel());
             return;
         }
@@ -404,12 +406,12 @@ public final class HopTable {
             reports.addUnconfirmedRoute(installed.route.label);
             // A hop that has not lingered was shut without the word of its sources, which may still send.
             if (installed.removedKbps > 1) {
-                interior.addStalePath(installed.getLeg(), installed.removedKbps, installed.route.label);
+                int label = generations.isAhead(entrySwitch) ? PortLoads.DISCARDED_LABEL : installed.route.label;
+                interior.addStalePath(installed.getLeg(), installed.removedKbps, label);
                 interior.network.runWhenSettled(
                         entrySwitch,
                         false,
-                        () -> interior.removeStalePath(
-                                installed.getLeg(), installed.removedKbps, installed.route.label));
+                        () -> interior.removeStalePath(installed.getLeg(), installed.removedKbps, label));
             }
         }
         interior.network.runWhenSettled(entrySwitch, false, () -> legs.release(installed.installedLeg));

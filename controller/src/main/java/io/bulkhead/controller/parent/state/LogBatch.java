@@ -35,6 +35,12 @@ public final class LogBatch {
     public static final int PLAN_ENTRY_TABLE = 30;
     public static final int ACTIVATION_TABLE = 31;
 
+    /** The top group's discarded Orphans, by a hash of their match. */
+    public static final int DISCARD_TABLE = 40;
+
+    /** EndingRoutes, by label. */
+    public static final int ENDING_ROUTE_TABLE = 41;
+
     private final LeaderLog log;
     private List<Write> writes = new ArrayList<>();
     private List<Runnable> actions = new ArrayList<>();
