@@ -109,7 +109,6 @@ class LongRouteTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void regionFailoverFailsNoRouteForTheLatencyOfItsDomains() {
         ChainFixture fixture = createSlowDomains(Map.of("b", "middle", "c", "middle"));
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e").setMaxLatencyUs(5_000_000), 20_000);

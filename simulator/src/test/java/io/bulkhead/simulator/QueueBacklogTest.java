@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.controller.Settings;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.simulator.cluster.Group;
@@ -101,7 +102,6 @@ class QueueBacklogTest {
 
     /** A domain without controllers reports neither a cut nor a backlog, and flows must leave a cut quickly. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void backlogInADomainWithoutControllersIsNoLoss() {
         ChainFixture fixture = new ChainFixture(CHAIN);
         fixture.startFlow("a", "e");
@@ -202,6 +202,13 @@ class QueueBacklogTest {
         Wire congested = fixture.getWire("b-c");
         fixture.fabric.setFrameFilter((wire, frame) -> !(wire.equals(congested) && isBulk(frame)));
 
-        assertThat(fixture.measureMsUntil(() -> !fixture.isForwarding(flow))).isBetween(3_000L, 4_500L);
+        assertThat(fixture.measureMsUntil(
+                        () -> fixture.getRecord(flow).getHealth().getLevel() == FlowHealth.Level.DOWN))
+                .isBetween(3_000L, 4_500L);
+        fixture.runForMs(2_000);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
+        // The queue may still have the packets, so the entries stay until the link has been idle.
+        assertThat(fixture.isForwarding(flow)).isTrue();
+        assertThat(fixture.measureMsUntil(() -> !fixture.isForwarding(flow))).isLessThan(5_000L);
     }
 }

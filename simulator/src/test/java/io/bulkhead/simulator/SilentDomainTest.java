@@ -11,14 +11,12 @@ import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
-import io.bulkhead.simulator.check.Violation;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Switch x0 restarts while it is disconnected, and drops all transit data of domain x. A standby crosses x in switch x1. */
 class SilentDomainTest {
@@ -26,7 +24,6 @@ class SilentDomainTest {
     private final Simulation simulation = Simulation.start(scheduler, createNetwork(), new ScriptedLiar());
 
     @Test
-    @ExpectedToFail(withExceptions = Violation.class)
     void standbyThatAvoidsTheSwitchIsNotReplaced() {
         for (FlowSpec flow : List.of(createFlow(1, "a", "e", 100), createFlow(2, "e", "a", 100))) {
             TestNetworks.installFlow(

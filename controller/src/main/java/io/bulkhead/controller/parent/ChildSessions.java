@@ -481,8 +481,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     void checkLags(Deadlines deadlines, long nowNs) {
         for (Child child : children.getAll()) {
-            long lagNs =
-                    child.getSession() == null ? 0 : child.getSession().getLagNs(nowNs) - deadlines.getCongestionNs();
+            long lagNs = child.getSession() == null ? 0 : deadlines.getLagNs(child.getSession(), nowNs);
             if (lagNs > MAX_LAG_NS) {
                 endSession(child, "it has applied no command for " + lagNs / Timing.MS + " ms");
             } else if (lagNs > environment.getSettings().deadlineNs()) {

@@ -324,6 +324,7 @@ public final class ParentController implements Controller {
                         .sum());
         collector.accept("bulkhead_boundary_down_links", overviews.countDownLinks());
         collector.accept("bulkhead_domains_suspect", countDomains(TrustState.SUSPECT));
+        collector.accept("bulkhead_slow_domains_total", (double) context.trust().getSlowCount());
         collector.accept("bulkhead_domains_quarantined", countDomains(TrustState.QUARANTINED));
         collector.accept("bulkhead_domains_unreachable", countDomains(TrustState.UNREACHABLE));
         collector.accept(

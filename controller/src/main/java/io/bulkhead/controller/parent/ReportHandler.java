@@ -155,7 +155,7 @@ public final class ReportHandler {
         }
         // Last, so that an update never advances past a failure that the same report names.
         report.getPartialAcknowledgementsList().forEach(session::onPartlyApplied);
-        session.onApplied(report.getAppliedSequence());
+        session.onApplied(report.getAppliedSequence(), nowNs);
     }
 
     private void handleFailedRoutes(Child child, Report report, boolean isCurrent, long nowNs) {

@@ -77,7 +77,7 @@ final class Acknowledgements {
 
     private void awaitChild(Pending pending, Child child, Route route, long nowNs) {
         Session session = child.getSession();
-        if (session == null || session.getLagNs(nowNs) > getTimeoutNs(child)) {
+        if (session == null || context.deadlines().getLagNs(session, nowNs) > getTimeoutNs(child)) {
             report.addUnconfirmedRoute(route.label);
             return;
         }
@@ -95,13 +95,12 @@ final class Acknowledgements {
 
     /** Leaves time for the report within the parent's deadline, and for the report of a child that is a region. */
     private long getTimeoutNs(Child child) {
-        return context.environment().getSettings().deadlineNs() * (child.isRegion ? 4 : 3) / 5
-                + context.deadlines().getCongestionNs();
+        return context.environment().getSettings().deadlineNs() * (child.isRegion ? 4 : 3) / 5;
     }
 
     void advance(ParentSession session, long nowNs) {
         for (Pending pending = queue.peek(); pending != null; pending = queue.peek()) {
-            long waitNs = nowNs - pending.receivedNs;
+            long waitNs = context.deadlines().getWaitNs(pending.receivedNs);
             pending.waits.values().removeIf(wait -> abandonWait(wait, waitNs > getTimeoutNs(wait.child()), nowNs));
             if (!pending.isLogged || !pending.waits.isEmpty()) {
                 if (waitNs > getSlowLagNs()) {
@@ -115,7 +114,7 @@ final class Acknowledgements {
 
     private long getSlowLagNs() {
         return context.environment().getSettings().deadlineNs() / 20
-                + context.deadlines().getCongestionNs();
+                + context.deadlines().getMedianLagNs();
     }
 
     private void acknowledgePartly(long nowNs) {
@@ -125,7 +124,7 @@ final class Acknowledgements {
             }
             if (pending.waits.size() < pending.reportedWaitCount
                     && pending.waits.values().stream()
-                            .allMatch(wait -> wait.session().getLagNs(nowNs) > getSlowLagNs())) {
+                            .allMatch(wait -> context.deadlines().getLagNs(wait.session(), nowNs) > getSlowLagNs())) {
                 pending.reportedWaitCount = pending.waits.size();
                 PartialAcknowledgement.Builder partial =
                         report.editAwaited().addPartialAcknowledgementsBuilder().setSequence(pending.sequence);

@@ -2,6 +2,7 @@ package io.bulkhead.controller.region;
 
 import com.google.common.primitives.Ints;
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.TrustRegistry.Suspicion;
 import io.bulkhead.controller.parent.detection.LossAttribution;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
@@ -122,7 +123,11 @@ final class InheritedLosses {
                 }
                 // Not a weak suspicion, which would lapse while the parent still remembers its accusation.
                 attribution.blameDomain(
-                        child.number, Objects.requireNonNull(lossyRoutes[child.number]), detail, false, nowNs);
+                        child.number,
+                        Objects.requireNonNull(lossyRoutes[child.number]),
+                        detail,
+                        Suspicion.STRONG,
+                        nowNs);
                 if (isNewEvidence) {
                     context.trust().setCosuspects(child.number, listOtherNumbers(blamed, child));
                 }

@@ -97,14 +97,14 @@ final class InterruptionTracker {
     /** Counts the loss of a route or a session from {@code startNs}, unless the last interruption explains it. */
     private void recordInterruption(Child child, long startNs) {
         long nowNs = context.environment().getTimeNs();
-        long deadlineNs = context.environment().getSettings().deadlineNs()
-                + context.deadlines().getCongestionNs();
+        long deadlineNs = context.environment().getSettings().deadlineNs();
         Interruptions previous = interruptions[child.number];
-        if (previous == null || nowNs - previous.latestNs() >= WINDOW_DEADLINE_COUNT * deadlineNs) {
+        if (previous == null
+                || context.deadlines().getWaitNs(previous.latestNs()) >= WINDOW_DEADLINE_COUNT * deadlineNs) {
             interruptions[child.number] = new Interruptions(1, nowNs);
         } else if (startNs >= previous.latestNs() && nowNs > previous.latestNs()) {
             interruptions[child.number] = new Interruptions(previous.count() + 1, nowNs);
-            if (previous.count() >= MAX_PROMPT_COUNT || nowNs - startNs > deadlineNs / 4) {
+            if (previous.count() >= MAX_PROMPT_COUNT || context.deadlines().getWaitNs(startNs) > deadlineNs / 4) {
                 context.trust().markSlow(child.number, nowNs);
             }
         }

@@ -178,6 +178,15 @@ public final class Fabric {
         }
     }
 
+    /** Gives the switch no CPU time for {@code durationNs}. It then handles its frames and messages in order, and loses none. */
+    public void stallSwitch(SwitchNode node, long durationNs) {
+        if (node.stalledUntilNs < scheduler.getNowNs()) {
+            scheduler.trace(() -> "stall " + node + " for " + durationNs / MILLISECOND_NS + " ms");
+            node.stalledUntilNs = scheduler.getNowNs() + durationNs;
+            node.getHost().stallFor(durationNs);
+        }
+    }
+
     private void detectChange(Wire changed, long maxDetectionNs) {
 
         for (Wire wire : List.of(changed, wires.get(changed.index() ^ 1))) {
@@ -255,6 +264,18 @@ public final class Fabric {
     }
 
     private void receiveFrame(SwitchNode node, int port, Frame frame, @Nullable Packet packet) {
+        long arrivalNs = scheduler.getNowNs();
+        if (arrivalNs >= node.stalledUntilNs) {
+            forwardFrame(node, port, frame, packet);
+            return;
+        }
+        node.getHost().schedule(0, () -> {
+            frame.setLagNs(frame.getLagNs() + scheduler.getNowNs() - arrivalNs);
+            forwardFrame(node, port, frame, packet);
+        });
+    }
+
+    private void forwardFrame(SwitchNode node, int port, Frame frame, @Nullable Packet packet) {
         currentPacket = packet;
         node.core.receiveFrame(node.core.getPort(port), frame, scheduler.getNowNs());
         currentPacket = null;

@@ -34,6 +34,9 @@ public final class SwitchNode {
     final Int2ObjectMap<Endpoint> endpoints = new Int2ObjectLinkedOpenHashMap<>();
 
     boolean isDown;
+    /** Until then it forwards nothing and answers nothing, and keeps what arrives. */
+    long stalledUntilNs = Long.MIN_VALUE;
+
     long lastDownNs = Long.MIN_VALUE;
 
     /** The end of its domain's last lie; the largest value while that lasts. */

@@ -34,6 +34,7 @@ public final class Child {
     public final MemberLimits memberLimits;
 
     private final long failoverGraceNs;
+    private final ScaledClock clock;
 
     /** A Hello costs time in proportion to the child's flows, so a child cannot reconnect at will. */
     public final TokenBucket welcomeLimit;
@@ -74,7 +75,8 @@ public final class Child {
     /** What a region says of the domains in it, unchecked. */
     private List<MemberStatus> members = List.of();
 
-    Child(DomainEntry entry, BoundaryTopology topology, FlowTable flows, Environment environment) {
+    Child(DomainEntry entry, BoundaryTopology topology, FlowTable flows, Environment environment, ScaledClock clock) {
+        this.clock = clock;
         long nowNs = environment.getTimeNs();
         ingressFlows = flows.getIngressFlows(entry.getNumber());
         memberLimits = new MemberLimits(topology, flows, entry.getNumber());
@@ -99,7 +101,8 @@ public final class Child {
 
     /** Returns whether the child is absent, but not yet for longer than an election takes. */
     public boolean isFailingOver(long nowNs) {
-        return session == null && nowNs - sessionLostNs < failoverGraceNs;
+        return session == null
+                && (nowNs - sessionLostNs < failoverGraceNs || clock.getElapsedNs(sessionLostNs) < failoverGraceNs);
     }
 
     public @Nullable Session getSession() {
@@ -151,6 +154,11 @@ public final class Child {
         return Stream.concat(unusedPorts.stream(), unverifiedPorts.stream())
                 .filter(port -> !readPorts.get(port))
                 .toList();
+    }
+
+    /** Returns since when the child has been absent, or has owed an acknowledgement without giving any. */
+    public long getSilentSinceNs(long nowNs) {
+        return session == null ? sessionLostNs : Math.max(session.getOldestUnappliedNs(nowNs), session.getProgressNs());
     }
 
     public void setSessionLostNs(long sessionLostNs) {

@@ -14,11 +14,14 @@ import org.jspecify.annotations.Nullable;
 public final class Children {
     private final @Nullable Child[] childrenByNumber;
     private final List<Child> children = new ArrayList<>();
+    /** See {@link Deadlines#getWaitNs}. */
+    final ScaledClock clock;
 
     Children(BoundaryTopology topology, FlowTable flows, Environment environment) {
+        clock = new ScaledClock(environment::getTimeNs);
         childrenByNumber = new Child[topology.getDomainCount()];
         for (DomainEntry entry : topology.getInventory().getDomainsList()) {
-            Child child = new Child(entry, topology, flows, environment);
+            Child child = new Child(entry, topology, flows, environment, clock);
             childrenByNumber[child.number] = child;
             children.add(child);
         }
@@ -26,7 +29,11 @@ public final class Children {
         if (outside != BoundaryTopology.NO_DOMAIN) {
             // Inherited routes visit it. It is not listed, and never has a session.
             childrenByNumber[outside] = new Child(
-                    DomainEntry.newBuilder().setNumber(outside).setId("outside").build(), topology, flows, environment);
+                    DomainEntry.newBuilder().setNumber(outside).setId("outside").build(),
+                    topology,
+                    flows,
+                    environment,
+                    clock);
         }
     }
 

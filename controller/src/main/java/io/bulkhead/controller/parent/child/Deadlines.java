@@ -1,11 +1,14 @@
 package io.bulkhead.controller.parent.child;
 
+import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.Objects;
 
 /**
- * Lengthens every deadline while most children are slow at once. The cause is then the parent, its network or shared
- * machines, and blaming domains for it would add reroutes to the overload. A minority of children cannot move it.
+ * Measures the time that counts against a child. It stands still while this controller stalls, and slows down while most
+ * children lag at once. The cause is then the parent's backlog, its network or shared machines, and blaming domains for it
+ * would add reroutes to the overload. A minority of children cannot move it.
  */
 public final class Deadlines {
     private static final int LAG_MULTIPLE = 4;
@@ -18,7 +21,13 @@ public final class Deadlines {
     /** About the time that a region needs for one flow of a storm. It answers in order, so the last waits for all. */
     private static final long REGION_TIME_PER_UPDATE_NS = 50_000;
 
+    /** Most children being silent looks like a backlog without end, which must not stop the clock. */
+    private static final double MIN_RATE = 0.05;
+
     private final Children children;
+    private final long deadlineNs;
+    /** Omits only this controller's own stalls. */
+    private final ScaledClock runningClock;
 
     /** Twice as much above a region as in one, which must give up first. 0 in a network without regions. */
     private final long timePerUpdateNs;
@@ -28,13 +37,33 @@ public final class Deadlines {
     /** Rises at once, and decays. */
     private long medianLagNs;
 
+    /** The same on {@link #runningClock}: a stall is excused once, and lengthens no later deadline. */
+    private long runningLagNs;
+
     private long measuredNs;
 
-    public Deadlines(BoundaryTopology topology, Children children, long nowNs) {
+    public Deadlines(BoundaryTopology topology, Children children, Environment environment) {
         boolean isRegion = topology.getOutsideDomain() != BoundaryTopology.NO_DOMAIN;
         timePerUpdateNs = REGION_TIME_PER_UPDATE_NS * (topology.hasRegions() ? 2 : isRegion ? 1 : 0);
         this.children = children;
-        measuredNs = nowNs;
+        deadlineNs = environment.getSettings().deadlineNs();
+        runningClock = new ScaledClock(environment::getTimeNs);
+        measuredNs = environment.getTimeNs();
+    }
+
+    /** Returns the part of the time since {@code startNs} that counts against a child. Compare it with any timeout. */
+    public long getWaitNs(long startNs) {
+        return children.clock.getElapsedNs(startNs);
+    }
+
+    /** Returns the {@link #getWaitNs} of the oldest command that the child has not applied. */
+    public long getLagNs(Session session, long nowNs) {
+        return getWaitNs(session.getOldestUnappliedNs(nowNs));
+    }
+
+    /** Returns the time since {@code startNs}, less only this controller's own stalls. */
+    public long getRunningTimeNs(long startNs) {
+        return runningClock.getElapsedNs(startNs);
     }
 
     /** Returns the time to add to a deadline. */
@@ -42,30 +71,26 @@ public final class Deadlines {
         return LAG_MULTIPLE * medianLagNs + backlogNs;
     }
 
-    /** Returns the time to add to a deadline for packets. */
-    public long getPacketCongestionNs() {
-        return LAG_MULTIPLE * getExcessLagNs();
-    }
-
-    public long getExcessLagNs() {
-        return Math.max(0, medianLagNs - IDLE_LAG_NS);
-    }
-
     public long getMedianLagNs() {
         return medianLagNs;
     }
 
     public void measureCongestion(int updateCount, long nowNs) {
-        long[] lagsNs = children.getAll().stream()
-                .mapToLong(child ->
-                        child.getSession() == null ? 0 : child.getSession().getLagNs(nowNs))
+        long[] oldestTimesNs = children.getAll().stream()
+                .map(Child::getSession)
+                .filter(Objects::nonNull)
+                .mapToLong(session -> session.getOldestUnappliedNs(nowNs))
                 .sorted()
                 .toArray();
         // The lag of an only child would excuse itself.
-        long medianNs = lagsNs.length < 2 ? 0 : lagsNs[(lagsNs.length - 1) / 2];
+        long medianTimeNs = oldestTimesNs.length < 2 ? nowNs : oldestTimesNs[oldestTimesNs.length / 2];
+        runningClock.addTick(1);
         double decay = StrictMath.exp((double) (measuredNs - nowNs) / DECAY_NS);
-        medianLagNs = Math.max((long) (medianLagNs * decay), medianNs);
+        medianLagNs = Math.max((long) (medianLagNs * decay), nowNs - medianTimeNs);
+        runningLagNs = Math.max((long) (runningLagNs * decay), getRunningTimeNs(medianTimeNs));
         backlogNs = Math.max((long) (backlogNs * decay), updateCount * timePerUpdateNs);
+        long extensionNs = LAG_MULTIPLE * Math.max(0, runningLagNs - IDLE_LAG_NS) + backlogNs;
+        children.clock.addTick(Math.max(MIN_RATE, (double) deadlineNs / (deadlineNs + extensionNs)));
         measuredNs = nowNs;
     }
 }

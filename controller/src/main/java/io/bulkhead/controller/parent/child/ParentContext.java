@@ -45,7 +45,7 @@ public record ParentContext(
                 new RouteTable(topology, counters),
                 new BoundaryLedger(topology),
                 children,
-                new Deadlines(topology, children, nowNs),
+                new Deadlines(topology, children, environment),
                 changes,
                 trust,
                 new AbstractNetwork(topology, children, trust, changes, nowNs),

@@ -60,11 +60,13 @@ public final class Session {
     private long sentSequence;
     private long sentLogPosition;
     private long lastSentNs;
+    private long progressNs;
 
     public Session(Connection<ParentMessage> connection, long childTerm, long welcomedNs, long nowNs) {
         recentSendTimesNs.enqueue(welcomedNs);
         this.connection = connection;
         this.childTerm = childTerm;
+        progressNs = nowNs;
         lastSentNs = nowNs;
     }
 
@@ -110,20 +112,26 @@ public final class Session {
         }
     }
 
-    public void onApplied(long claimedSequence) {
+    public void onApplied(long claimedSequence, long nowNs) {
         long sequence = Math.min(claimedSequence, sentSequence);
         partialListeners.headMap(sequence, true).clear();
         while (sentSequence - unappliedSendTimesNs.size() < sequence) {
             unappliedSendTimesNs.dequeueLong();
+            progressNs = nowNs;
         }
         while (!waiters.isEmpty() && waiters.element().sequence() <= sequence) {
             waiters.remove().action().run();
         }
     }
 
-    /** Returns the age of the oldest command that the child has not applied. */
-    public long getLagNs(long nowNs) {
-        return unappliedSendTimesNs.isEmpty() ? 0 : nowNs - unappliedSendTimesNs.firstLong();
+    /** Returns when the oldest command that the child has not applied was sent, or {@code nowNs}. */
+    public long getOldestUnappliedNs(long nowNs) {
+        return unappliedSendTimesNs.isEmpty() ? nowNs : unappliedSendTimesNs.firstLong();
+    }
+
+    /** Returns when the child last acknowledged a further command. */
+    long getProgressNs() {
+        return progressNs;
     }
 
     public void sendOutbox(long logPosition, long nowNs) {

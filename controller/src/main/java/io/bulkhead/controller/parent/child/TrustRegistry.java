@@ -95,6 +95,7 @@ public final class TrustRegistry {
     // Replaced, never changed: searches read them on worker threads.
     private BitSet excludedDomains = new BitSet();
     private BitSet lastResorts = new BitSet();
+    private long slowCount;
 
     public TrustRegistry(
             Environment environment,
@@ -242,16 +243,26 @@ public final class TrustRegistry {
                 && !reason.equals(evidence.getDetail());
     }
 
+    /** How much the observations against a domain show. */
+    public enum Suspicion {
+        /** Packets are overdue, and a stalled switch may still have them. */
+        UNPROVEN,
+        /** A few routes have lost packets. */
+        WEAK,
+        STRONG
+    }
+
     /** For what others have observed, which proves nothing. */
-    public void suspect(int domain, String kind, String detail, boolean isWeak, long nowNs) {
+    public void suspect(int domain, String kind, String detail, Suspicion suspicion, long nowNs) {
         if (!children.getAll().contains(children.getChild(domain))) {
             // Losses between two visits of an inherited route point at the outside domain.
             return;
         }
         DomainTrustState state = states[domain];
-        long durationNs = isWeak && state.lapsedSuspicionCount == 0
-                ? WEAK_SUSPICION_NS
-                : SUSPICION_NS << Math.min(state.lapsedSuspicionCount, MAX_DOUBLING_COUNT);
+        long durationNs =
+                suspicion == Suspicion.UNPROVEN || (suspicion == Suspicion.WEAK && state.lapsedSuspicionCount == 0)
+                        ? WEAK_SUSPICION_NS
+                        : SUSPICION_NS << Math.min(state.lapsedSuspicionCount, MAX_DOUBLING_COUNT);
         state.suspectUntilNs =
                 state.isSuspect ? Math.max(state.suspectUntilNs, nowNs + durationNs) : nowNs + durationNs;
         if (addEvidence(domain, kind, detail) || !state.isSuspect) {
@@ -342,11 +353,17 @@ public final class TrustRegistry {
         boolean wasSlow = isSlow(domain, nowNs);
         states[domain].slowUntilNs = nowNs + SLOWNESS_NS;
         if (!wasSlow) {
+            slowCount++;
             LOG.warn(
                     "Domain {} missed a deadline or failed repeatedly, and is a last resort",
                     children.getChild(domain).id);
             refresh(nowNs);
         }
+    }
+
+    /** Returns how often a domain has become a last resort by {@link #markSlow}. */
+    public long getSlowCount() {
+        return slowCount;
     }
 
     public void release(int domain) {

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.detection;
 
+import com.google.common.collect.Sets;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.TrustRegistry;
@@ -100,7 +101,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
     }
 
     @Override
-    public void onLoss(Route route, Loss loss, boolean passesProbes, long nowNs) {
+    public void onLoss(Route route, Loss loss, boolean isProven, boolean passesProbes, long nowNs) {
         for (int index = Math.max(1, loss.fromIndex());
                 index <= loss.toIndex() && index < route.links.length;
                 index++) {
@@ -108,6 +109,11 @@ final class BlackholeDetector implements RouteChecks.Listener {
             if (survey != null && loss.kind() != Loss.Kind.STEADY) {
                 survey.deliveries.remove(route);
                 survey.losses.put(route, loss);
+                if (isProven) {
+                    survey.unprovenRoutes.remove(route);
+                } else {
+                    survey.unprovenRoutes.add(route);
+                }
                 survey.passesProbes |= passesProbes;
 
                 survey.hasNewFindings = true;
@@ -188,6 +194,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
             if (previous != null) {
                 // The routes that lost packets first have been left since, and cannot testify again.
                 survey.losses.putAll(previous.losses);
+                survey.unprovenRoutes.addAll(Sets.intersection(previous.unprovenRoutes, previous.losses.keySet()));
                 survey.losses.values().removeIf(loss -> nowNs - loss.endNs() > LossAttribution.WINDOW_NS);
                 if (!survey.losses.isEmpty()) {
                     survey.passesProbes = previous.passesProbes;
@@ -215,12 +222,19 @@ final class BlackholeDetector implements RouteChecks.Listener {
                 survey.deliveries.isEmpty() && survey.losses.values().stream().anyMatch(Loss::isConfirmed);
         boolean isKnownLiar = trust.hasMisbehaved(domain) || trust.isBlackhole(domain);
         boolean isCulprit = isKnownLiar || trust.isSuspect(domain);
+        FaultHypotheses hypotheses = new FaultHypotheses(domain, culpritSets);
+        if (!isKnownLiar && !survey.isLossProven()) {
+            // A stalled domain must lose neither its routes nor, for longer than its stall, its trust.
+            if (isCulprit) {
+                evacuateDomain(domain, survey, hypotheses);
+            }
+            return;
+        }
         if (isCulprit) {
             trust.markSilent(domain);
         } else if (deliversNothing && !child.isRegion) {
             reportSilence(domain, culpritSets);
         }
-        FaultHypotheses hypotheses = new FaultHypotheses(domain, culpritSets);
         boolean mayExclude = isKnownLiar || (isCulprit && hypotheses.justifiesExclusion(findNeighbours(domain)));
         survey.nearlyProvenNs = mayExclude ? Math.min(survey.nearlyProvenNs, nowNs) : Long.MAX_VALUE;
         if (mayExclude && deliversNothing && survey.isLossTotal()) {
@@ -230,7 +244,13 @@ final class BlackholeDetector implements RouteChecks.Listener {
             excludedDomains.set(domain);
         } else if (mayExclude && nowNs - survey.nearlyProvenNs < EVACUATION_DELAY_NS) {
             survey.hasNewFindings = true;
-        } else if (trust.isSilent(domain) && survey.losses.size() > 1 + survey.evacuatedLossCount * 3 / 2) {
+        } else if (trust.isSilent(domain)) {
+            evacuateDomain(domain, survey, hypotheses);
+        }
+    }
+
+    private void evacuateDomain(int domain, TransitSurvey survey, FaultHypotheses hypotheses) {
+        if (survey.losses.size() > 1 + survey.evacuatedLossCount * 3 / 2) {
             survey.evacuatedLossCount = survey.losses.size();
             impairTransitRoutes(
                     domain,
@@ -259,7 +279,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
         for (Route route : List.copyOf(routes.getRoutes())) {
             int index = TransitShutdown.findTransitIndex(route, domain);
             if (index > 0 && filter.test(route, index)) {
-                checks.impairRoute(route, index, index);
+                checks.impairRoute(route, RouteChecks.LOSSY_HEALTH, index, index);
             }
         }
     }

@@ -40,7 +40,6 @@ final class CounterRounds {
         boolean isUrgent;
         boolean needsPing;
         long nextPingNs = NEVER_NS;
-        long saturatedNs = NEVER_NS;
 
         /** Each was sent after the answer to the one before. */
         final List<Ping> pings = new ArrayList<>();
@@ -183,9 +182,7 @@ final class CounterRounds {
             return false;
         }
         state.counterAllowance -= 1 + counters.getRouteLabelsCount();
-        if (counters.getHasSaturatedLink()) {
-            state.saturatedNs = nowNs;
-        }
+
         List<Ping> pings = state.pings;
         if (counters.getAreSwitchesResponsive()
                 && (pings.isEmpty() || pings.get(pings.size() - 1).answeredNs() < startNs)) {
@@ -194,11 +191,6 @@ final class CounterRounds {
             state.nextPingNs = startNs + PING_INTERVAL_NS;
         }
         return true;
-    }
-
-    /** Returns whether the domain has answered one of the last three pings with a saturated link. */
-    boolean hasSaturatedLink(int domain, long nowNs) {
-        return states[domain].saturatedNs > nowNs - 3 * PING_RETRY_NS;
     }
 
     /**

@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.detection;
 
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.child.TrustRegistry.Suspicion;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import java.util.ArrayDeque;
@@ -40,7 +41,12 @@ final class DelayAttribution {
         if (findings.size() >= MIN_ROUTE_COUNT && commonDomains.cardinality() == 1) {
             String detail =
                     findings.size() + " audits of routes with no other domain in common exceeded the claimed latency";
-            trust.suspect(commonDomains.nextSetBit(0), TrustRegistry.EXCESS_LATENCY_EVIDENCE, detail, false, nowNs);
+            trust.suspect(
+                    commonDomains.nextSetBit(0),
+                    TrustRegistry.EXCESS_LATENCY_EVIDENCE,
+                    detail,
+                    Suspicion.STRONG,
+                    nowNs);
         }
         domains.stream()
                 .filter(domain -> children.getChild(domain).isRegion && trust.isSuspect(domain))

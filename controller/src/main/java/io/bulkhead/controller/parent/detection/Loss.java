@@ -4,14 +4,24 @@ import io.bulkhead.controller.parent.state.Route;
 import java.util.function.IntPredicate;
 
 /**
- * Packets that passed observer {@code fromIndex} of a route and will never reach observer {@code toIndex}. Observer 0
+ * Packets that passed observer {@code fromIndex} of a route and have not reached observer {@code toIndex}. Observer 0
  * counts what leaves the source domain, and observer {@code i} what enters {@code route.domains[i]}.
  *
- * @param lostCount a lower bound
+ * @param overtakenCount the missing packets that a probe has overtaken. Each count is a lower bound.
+ * @param timedOutCount those, and the ones that have exceeded the short timeout
+ * @param overdueCount the overtaken packets, and those that have exceeded the timeout of their class
  * @param startNs when the counts that prove it began
  * @param endNs when they ended
  */
-record Loss(Kind kind, int fromIndex, int toIndex, long lostCount, long startNs, long endNs) {
+record Loss(
+        Kind kind,
+        int fromIndex,
+        int toIndex,
+        long overtakenCount,
+        long timedOutCount,
+        long overdueCount,
+        long startNs,
+        long endNs) {
     static final int MIN_CONFIRMED_COUNT = 3;
 
     enum Kind {
@@ -23,9 +33,32 @@ record Loss(Kind kind, int fromIndex, int toIndex, long lostCount, long startNs,
         TOTAL
     }
 
+    /** What shows that the packets are lost. */
+    enum Evidence {
+        /** Only the short timeout, across a domain that cannot say whether it still has them. */
+        LATE,
+        /** The timeout of their class. A stalled switch or a starved queue may still deliver them. */
+        OVERDUE,
+        /** A probe has overtaken them, or every switch on their way has since answered pings with empty queues. */
+        PROVEN
+    }
+
+    long getLostCount() {
+        return Math.max(timedOutCount, overdueCount);
+    }
+
+    /** {@code isPinged} says that the short timeout has run only while every domain between the observers answered pings. */
+    Evidence getEvidence(boolean isPinged) {
+        long minCount = Math.min(getLostCount(), MIN_CONFIRMED_COUNT);
+        if ((isPinged ? timedOutCount : overtakenCount) >= minCount) {
+            return Evidence.PROVEN;
+        }
+        return overdueCount >= minCount ? Evidence.OVERDUE : Evidence.LATE;
+    }
+
     /** Returns whether the loss counts by itself, and not only together with those of other routes. */
     boolean isConfirmed() {
-        return lostCount >= MIN_CONFIRMED_COUNT;
+        return getLostCount() >= MIN_CONFIRMED_COUNT;
     }
 
     /** Returns whether the packets were lost in or next to a transit domain of {@code route} that matches. */

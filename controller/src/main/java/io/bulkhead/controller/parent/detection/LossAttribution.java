@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.detection;
 
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.child.TrustRegistry.Suspicion;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
@@ -52,7 +53,7 @@ public final class LossAttribution implements FailureHandler.LossListener {
     }
 
     /** Records that packets entered {@code route.domains[fromIndex]} and did not enter {@code domains[toIndex]}. */
-    public void recordLoss(Route route, int fromIndex, int toIndex, long nowNs) {
+    public void recordLoss(Route route, int fromIndex, int toIndex, boolean isProven, long nowNs) {
         BitSet culprits = getCulprits(route, toIndex);
         for (int index = fromIndex; index <= toIndex; index++) {
             int domain = route.domains[index];
@@ -62,7 +63,7 @@ public final class LossAttribution implements FailureHandler.LossListener {
                 lossesByDomain.put(domain, losses);
             }
             losses.commonCulprits.and(culprits);
-            if (index > 0 && index < route.links.length) {
+            if (isProven && index > 0 && index < route.links.length) {
                 trust.excludeIfOnTrial(domain, route.createdNs, nowNs);
             }
             if (losses.routeLabels.add(route.label)
@@ -70,15 +71,15 @@ public final class LossAttribution implements FailureHandler.LossListener {
                     && losses.commonCulprits.cardinality() == 1) {
                 String detail = losses.routeLabels.size()
                         + " routes that have no other domain in common lost packets in or next to it";
-                blameDomain(domain, route, detail, true, nowNs);
+                blameDomain(domain, route, detail, isProven ? Suspicion.WEAK : Suspicion.UNPROVEN, nowNs);
             }
         }
     }
 
     /** {@code route} is the latest of the losses that point at {@code domain}. */
-    public void blameDomain(int domain, Route route, String detail, boolean isWeak, long nowNs) {
+    public void blameDomain(int domain, Route route, String detail, Suspicion suspicion, long nowNs) {
         if (!accusations.excuseRegion(domain, route, nowNs)) {
-            trust.suspect(domain, TrustRegistry.PACKET_LOSS_EVIDENCE, detail, isWeak, nowNs);
+            trust.suspect(domain, TrustRegistry.PACKET_LOSS_EVIDENCE, detail, suspicion, nowNs);
         }
     }
 
@@ -89,7 +90,8 @@ public final class LossAttribution implements FailureHandler.LossListener {
     @Override
     public void onProbesLost(Route route, int fromIndex, int toIndex, boolean hasWitness, long nowNs) {
         if (hasWitness) {
-            recordLoss(route, fromIndex, toIndex, nowNs);
+            // The last counter was 0 after the domains before it had answered pings.
+            recordLoss(route, fromIndex, toIndex, route.getUnreachedNs() > route.createdNs, nowNs);
         }
         reportToRegions(route, fromIndex, toIndex, false);
     }

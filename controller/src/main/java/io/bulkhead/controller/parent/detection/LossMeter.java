@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * a timeout. So the amount by which a later lower bound exceeds an earlier upper bound was lost.
  */
 final class LossMeter {
-    /** How long even a stalled switch is assumed to hold a packet. */
+    /** The least timeout of any class, since a switch may stall. */
     private static final long STALL_TIMEOUT_NS = 2_500 * Timing.MS;
 
     /** The bounds tolerate the loss of one in this many packets. Their unit is the same fraction of a packet. */
@@ -59,6 +60,25 @@ final class LossMeter {
 
         /** Returns the latest time at which a packet can have passed {@code fromIndex} and be overdue at {@code endNs}. */
         long findOverdueNs(int fromIndex, int toIndex, long endNs);
+    }
+
+    /** The times before which a packet must have passed upstream to count as missing from a reading: see {@link Loss}. */
+    private record Cutoffs(long overtakenNs, long timedOutNs, long overdueNs) {
+        long getLatestNs() {
+            return Math.max(timedOutNs, overdueNs);
+        }
+
+        Loss createLoss(Loss.Kind kind, Pair pair, LongUnaryOperator countLost, long startNs, long endNs) {
+            return new Loss(
+                    kind,
+                    pair.fromIndex,
+                    pair.toIndex,
+                    countLost.applyAsLong(overtakenNs),
+                    countLost.applyAsLong(timedOutNs),
+                    countLost.applyAsLong(overdueNs),
+                    startNs,
+                    endNs);
+        }
     }
 
     private record ProbeArrival(long sentNs, long receivedNs) {}
@@ -337,7 +357,9 @@ final class LossMeter {
             List<Reading> downstream = readings.get(pair.toIndex);
             if (!downstream.isEmpty()) {
                 Reading received = getLast(downstream);
-                Reading sent = findLastBefore(readings.get(pair.fromIndex), findSettledNs(pair, received, timeouts));
+                Reading sent = findLastBefore(
+                        readings.get(pair.fromIndex),
+                        findCutoffs(pair, received, timeouts).getLatestNs());
                 if (sent != null) {
                     pair.maxLowerBound = Math.max(pair.maxLowerBound, getOffset(sent, received));
                 }
@@ -371,7 +393,8 @@ final class LossMeter {
     }
 
     private @Nullable Loss findSteadyLoss(Pair pair, List<Reading> upstream, Reading received, Timeouts timeouts) {
-        Reading sent = findLastBefore(upstream, findSettledNs(pair, received, timeouts));
+        Cutoffs cutoffs = findCutoffs(pair, received, timeouts);
+        Reading sent = findLastBefore(upstream, cutoffs.getLatestNs());
         pair.hasSettledPackets = sent != null;
         if (sent == null) {
             return null;
@@ -393,14 +416,14 @@ final class LossMeter {
         if (lostCount < Loss.MIN_CONFIRMED_COUNT || !isSteady) {
             return null;
         }
+        long bound = pair.bound;
         pair.resetBounds();
-        return new Loss(
-                Loss.Kind.STEADY,
-                pair.fromIndex,
-                pair.toIndex,
-                lostCount,
-                pair.boundReading.asOfNs(),
-                sent.receivedNs());
+        LongUnaryOperator countLostBefore = cutoffNs -> {
+            Reading settled = findLastBefore(upstream, cutoffNs);
+            return settled == null ? 0 : countLost(getOffset(settled, received), bound);
+        };
+        return cutoffs.createLoss(
+                Loss.Kind.STEADY, pair, countLostBefore, pair.boundReading.asOfNs(), sent.receivedNs());
     }
 
     private @Nullable Loss findTotalLoss(
@@ -416,8 +439,8 @@ final class LossMeter {
         if (missingCount <= 0) {
             return null;
         }
-        long settledNs = findSettledNs(pair, last, timeouts);
-        Loss nearlyTotal = measureSilence(pair, Loss.Kind.NEARLY_TOTAL, first, last, settledNs);
+        Cutoffs cutoffs = findCutoffs(pair, last, timeouts);
+        Loss nearlyTotal = measureSilence(pair, Loss.Kind.NEARLY_TOTAL, first, last, cutoffs);
         pair.isSilent = nearlyTotal != null || missingCount >= Loss.MIN_CONFIRMED_COUNT;
         if (nearlyTotal == null) {
             return null;
@@ -425,7 +448,7 @@ final class LossMeter {
         while (!hasOnlyProbes(downstream, firstIndex)) {
             firstIndex++;
         }
-        Loss total = measureSilence(pair, Loss.Kind.TOTAL, downstream.get(firstIndex), last, settledNs);
+        Loss total = measureSilence(pair, Loss.Kind.TOTAL, downstream.get(firstIndex), last, cutoffs);
         long startNs = Math.max(dataStartNs, downstream.get(0).receivedNs());
         long minSilenceNs = Math.min(MIN_TOTAL_SILENCE_NS, (last.asOfNs() - startNs) * 2 / 3);
         return total != null
@@ -435,12 +458,12 @@ final class LossMeter {
                 : nearlyTotal;
     }
 
-    private @Nullable Loss measureSilence(Pair pair, Loss.Kind kind, Reading first, Reading last, long settledNs) {
-        long lostCount = countSent(readings.get(pair.fromIndex), first.receivedNs(), settledNs)
-                - (last.packetCount() - first.packetCount());
-        return lostCount <= 0 || last.asOfNs() - first.receivedNs() < MIN_SILENCE_NS
-                ? null
-                : new Loss(kind, pair.fromIndex, pair.toIndex, lostCount, first.receivedNs(), last.asOfNs());
+    private @Nullable Loss measureSilence(Pair pair, Loss.Kind kind, Reading first, Reading last, Cutoffs cutoffs) {
+        LongUnaryOperator countLostBefore =
+                cutoffNs -> countSent(readings.get(pair.fromIndex), first.receivedNs(), cutoffNs)
+                        - (last.packetCount() - first.packetCount());
+        Loss loss = cutoffs.createLoss(kind, pair, countLostBefore, first.receivedNs(), last.asOfNs());
+        return loss.getLostCount() <= 0 || last.asOfNs() - first.receivedNs() < MIN_SILENCE_NS ? null : loss;
     }
 
     /** A probe that is missing at the destination explains no count, except the latest ones, which may be in flight. */
@@ -454,17 +477,17 @@ final class LossMeter {
                         && countData(history, firstIndex) + Math.max(0, lostProbeCount) <= 0);
     }
 
-    /** Returns the time before which a packet must have passed upstream to be either in {@code reading} or lost. */
-    private long findSettledNs(Pair pair, Reading reading, Timeouts timeouts) {
-        long settledNs = Math.max(
-                reading.asOfNs() - maxTimeoutNs,
-                timeouts.findOverdueNs(pair.fromIndex, pair.toIndex, reading.asOfNs()));
+    private Cutoffs findCutoffs(Pair pair, Reading reading, Timeouts timeouts) {
+        long overtakenNs = Long.MIN_VALUE;
         for (ProbeArrival arrival : probeArrivals) {
             if (arrival.receivedNs() < reading.asOfNs()) {
-                settledNs = Math.max(settledNs, arrival.sentNs());
+                overtakenNs = Math.max(overtakenNs, arrival.sentNs());
             }
         }
-        return settledNs;
+        return new Cutoffs(
+                overtakenNs,
+                Math.max(overtakenNs, timeouts.findOverdueNs(pair.fromIndex, pair.toIndex, reading.asOfNs())),
+                Math.max(overtakenNs, reading.asOfNs() - maxTimeoutNs));
     }
 
     /** Returns the packets counted after {@code history.get(firstIndex)}, less the probes that can be among them. */

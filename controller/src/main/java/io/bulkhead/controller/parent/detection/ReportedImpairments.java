@@ -35,7 +35,9 @@ final class ReportedImpairments {
                         .build(),
                 index,
                 index);
-        if (!route.isImpairedForAllPaths() || impairment.equals(route.getImpairment())) {
+        Entry previous = entriesByLabel.get(route.label);
+        if (!route.isImpairedForAllPaths()
+                || (previous != null && previous.impairment().equals(route.getImpairment()))) {
             entriesByLabel.put(route.label, new Entry(route, impairment, nowNs));
             failures.impairRoute(route, impairment);
         }

@@ -97,7 +97,7 @@ final class RouteCheck {
     }
 
     /** Returns how long a packet may take if queues hold a backlog. */
-    long getMaxDelayNs() {
+    private long getMaxDelayNs() {
         long queueDelayMs =
                 route.isOverbooked() ? QueueModel.MAX_DELAY_MS : QueueModel.getMaxDelayMs(route.record.getQueueClass());
         return route.getLatencyNs() + queueDelayMs * Timing.MS;

@@ -4,11 +4,14 @@ import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.detection.Loss.Evidence;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
 import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.FlowHealth.Cause;
+import io.bulkhead.protocol.FlowHealth.Level;
 import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -19,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 
 /** Runs the checks of single routes, and has the flows leave a route whose loss is proven. */
 final class RouteChecks {
@@ -49,17 +51,18 @@ final class RouteChecks {
     /** A check keeps its bounds this long: at a packet a second, a loss of 1% shows once in 100 s. */
     private static final long CHECK_LIFETIME_NS = 600_000 * Timing.MS;
 
-    private static final FlowHealth LOSSY_HEALTH = FlowHealth.newBuilder()
-            .setLevel(FlowHealth.Level.DEGRADED)
-            .setCause(FlowHealth.Cause.PACKET_LOSS)
-            .build();
+    static final FlowHealth LOSSY_HEALTH = ChildFindings.createHealth(Level.DEGRADED, Cause.PACKET_LOSS);
+    private static final FlowHealth LATE_HEALTH = ChildFindings.createHealth(Level.DEGRADED, Cause.LATENCY_EXCEEDED);
+    private static final FlowHealth SILENT_HEALTH = ChildFindings.createHealth(Level.DOWN, Cause.PACKET_LOSS);
+    /** The least severe first. */
+    private static final List<FlowHealth> HEALTHS = List.of(LATE_HEALTH, LOSSY_HEALTH, SILENT_HEALTH);
 
     /** Hears what the checks find about the domains on their routes. */
     interface Listener {
         /** Several packets are missing between two observers, and may still arrive. */
         void onPacketsMissing(Route route, int fromIndex, int toIndex);
 
-        void onLoss(Route route, Loss loss, boolean passesProbes, long nowNs);
+        void onLoss(Route route, Loss loss, boolean isProven, boolean passesProbes, long nowNs);
 
         /** Returns the time from which data that crosses {@code domain} is of interest, or {@link Long#MAX_VALUE}. */
         long getEvidenceStartNs(int domain);
@@ -68,10 +71,10 @@ final class RouteChecks {
         void onDelivery(Route route, int index, long startNs);
     }
 
-    /** A route that is impaired for packet loss. */
-    private static final class LossyRoute {
+    /** A route that is impaired for missing packets. */
+    static final class LossyRoute {
         final Route route;
-        final Impairment impairment;
+        Impairment impairment;
         boolean deliversSomePackets;
 
         boolean hasSteadyLoss;
@@ -248,24 +251,29 @@ final class RouteChecks {
         }
     }
 
-    /** A stalled switch or a queue still has its packets, so a timeout runs only once the span's children have answered pings. */
+    /**
+     * A stalled switch or a queue still has its packets, so a timeout runs only once the span's children have answered pings.
+     * They must do so in the order of the route, since the packets can go from one stalled child to the next.
+     */
     private long findOverdueNs(RouteCheck check, int fromIndex, int toIndex, long endNs, long nowNs) {
-        long overdueNs = endNs - PACKET_TIMEOUT_NS;
-        for (int domain : Observers.listQueueingDomains(children, check.route, fromIndex, toIndex)) {
-            Child child = children.getChild(domain);
+        long timeoutNs = PACKET_TIMEOUT_NS + check.route.getLatencyNs();
+        long drainedNs = endNs;
+        int[] domains = Observers.listQueueingDomains(children, check.route, fromIndex, toIndex);
+        for (int index = domains.length - 1; index >= 0; index--) {
+            Child child = children.getChild(domains[index]);
             if (child.isRegion || child.getSession() == null) {
-                overdueNs = Math.min(overdueNs, endNs - UNPINGED_PACKET_TIMEOUT_NS);
+                timeoutNs = Math.max(timeoutNs, UNPINGED_PACKET_TIMEOUT_NS);
             }
             if (child.number == topology.getOutsideDomain()) {
-                overdueNs = CounterRounds.NEVER_NS;
+                drainedNs = CounterRounds.NEVER_NS;
             } else if (child.getSession() != null) {
                 if (!check.meter.hasProbeArrivedSince(nowNs - PACKET_TIMEOUT_NS)) {
                     rounds.requestPing(child.number, nowNs);
                 }
-                overdueNs = Math.min(overdueNs, rounds.findResponsiveSinceNs(child.number, endNs));
+                drainedNs = rounds.findResponsiveSinceNs(child.number, drainedNs);
             }
         }
-        return Math.min(overdueNs, endNs - PACKET_TIMEOUT_NS - check.route.getLatencyNs());
+        return Math.min(drainedNs, endNs - timeoutNs);
     }
 
     private void queueFindings(RouteCheck check, List<Loss> losses, Listener listener) {
@@ -300,21 +308,38 @@ final class RouteChecks {
             checkRoute(route, true, nowNs);
             return;
         }
+        boolean isPinged = Arrays.stream(
+                        Observers.listQueueingDomains(children, route, loss.fromIndex(), loss.toIndex()))
+                .noneMatch(domain -> children.getChild(domain).hasUnreachableDomain());
+        Evidence evidence = loss.getEvidence(isPinged);
         // A domain that cannot report its cuts explains the loss, and gets no new path anyway.
         if (!loss.spansTransitDomain(route, this::cannotReportCuts)) {
-            if (loss.isConfirmed() && !lossyRoutesByLabel.containsKey(route.label)) {
-                attribution.reportToRegions(route, loss.fromIndex(), loss.toIndex(), loss.kind() == Loss.Kind.STEADY);
+            attributeLoss(route, loss, evidence, nowNs);
+            if (evidence != Evidence.LATE) {
+                listener.onLoss(route, loss, evidence == Evidence.PROVEN, passesProbes, nowNs);
             }
-            // A region is accused only of losses that it has been told of.
-            if (loss.isConfirmed() || !topology.hasRegions()) {
-                attribution.recordLoss(route, loss.fromIndex(), loss.toIndex(), nowNs);
-            }
-            listener.onLoss(route, loss, passesProbes, nowNs);
         }
         if (loss.isConfirmed()) {
             check.meter.resetLossFreeCounts();
-            impairRoute(route, loss.fromIndex(), loss.toIndex());
-            shutIfSilent(check, loss, nowNs);
+            LossyRoute lossy = impairRoute(
+                    route, evidence == Evidence.LATE ? LATE_HEALTH : LOSSY_HEALTH, loss.fromIndex(), loss.toIndex());
+            lossy.hasSteadyLoss |= loss.kind() == Loss.Kind.STEADY;
+            lossy.deliversSomePackets |= check.meter.losesSomeProbes();
+            if (loss.kind() == Loss.Kind.TOTAL) {
+                applySilence(lossy, loss, isPinged, nowNs);
+            }
+        }
+    }
+
+    private void attributeLoss(Route route, Loss loss, Evidence evidence, long nowNs) {
+        boolean isProven = evidence == Evidence.PROVEN;
+        if (loss.isConfirmed() && !lossyRoutesByLabel.containsKey(route.label)) {
+            attribution.reportToRegions(
+                    route, loss.fromIndex(), loss.toIndex(), loss.kind() == Loss.Kind.STEADY || !isProven);
+        }
+        // A region is accused only of losses that it has been told of.
+        if (evidence != Evidence.LATE && (loss.isConfirmed() || !topology.hasRegions())) {
+            attribution.recordLoss(route, loss.fromIndex(), loss.toIndex(), isProven, nowNs);
         }
     }
 
@@ -324,47 +349,47 @@ final class RouteChecks {
     }
 
     /** Has the route's flows moved, if they have paths that avoid {@code domains[fromIndex]} to {@code domains[toIndex]}. */
-    void impairRoute(Route route, int fromIndex, int toIndex) {
-        if (!lossyRoutesByLabel.containsKey(route.label)) {
-            LossyRoute lossy = new LossyRoute(route, new Impairment(LOSSY_HEALTH, fromIndex, toIndex));
+    LossyRoute impairRoute(Route route, FlowHealth health, int fromIndex, int toIndex) {
+        LossyRoute lossy = lossyRoutesByLabel.get(route.label);
+        int severity = lossy == null ? -1 : HEALTHS.indexOf(lossy.impairment.health());
+        if (lossy == null) {
+            lossy = new LossyRoute(route, new Impairment(health, fromIndex, toIndex));
             lossyRoutesByLabel.put(route.label, lossy);
-            lossyRouteCount++;
-
+        }
+        if (HEALTHS.indexOf(health) > severity) {
+            lossyRouteCount += severity <= 0 && !health.equals(LATE_HEALTH) ? 1 : 0;
+            lossy.impairment = new Impairment(health, fromIndex, toIndex);
             failures.impairRoute(route, lossy.impairment);
         }
+        return lossy;
     }
 
-    private void shutIfSilent(RouteCheck check, Loss loss, long nowNs) {
-        Route route = check.route;
-        LossyRoute lossy = lossyRoutesByLabel.get(route.label);
-        if (lossy == null) {
-            return;
-        }
-        lossy.hasSteadyLoss |= loss.kind() == Loss.Kind.STEADY;
-        lossy.deliversSomePackets |= check.meter.losesSomeProbes();
-        if (loss.kind() != Loss.Kind.TOTAL || mayBeStarved(check, loss, nowNs)) {
-            return;
-        }
+    /**
+     * No timeout alone shuts a route, since its packets may still come. That takes a probe that has overtaken them, or both
+     * the timeout of their class and pings that show that no switch has them.
+     */
+    private void applySilence(LossyRoute lossy, Loss loss, boolean isPinged, long nowNs) {
         long silenceMs = (loss.endNs() - loss.startNs()) / Timing.MS;
-        long minLossMs = SHUTTING_LOSS_MS * (lossy.deliversSomePackets ? LOSSY_SHUTTING_FACTOR : 1);
-        // A domain without a session cannot tell of a backlog, so its short timeout only moves flows.
-        boolean hasUnpingedDomain = streamQueueingDomains(route, loss)
-                .anyMatch(domain ->
-                        cannotReportCuts(domain) || children.getChild(domain).hasUnreachableDomain());
-        long minSilenceMs = MIN_SHUTTING_SILENCE_MS + (hasUnpingedDomain ? check.getMaxDelayNs() / Timing.MS : 0);
-        if (silenceMs >= minSilenceMs && loss.lostCount() >= minLossMs / silenceMs) {
-            failures.failLossyRoute(route, loss.fromIndex(), loss.toIndex(), "all packets were lost", nowNs);
+        if (silenceMs < MIN_SHUTTING_SILENCE_MS) {
+            return;
         }
-    }
-
-    /** Strict priority can hold a queue's packets beyond any timeout, so on a saturated link only a probe proves their loss. */
-    private boolean mayBeStarved(RouteCheck check, Loss loss, long nowNs) {
-        return !check.meter.hasProbeArrivedSince(loss.startNs())
-                && streamQueueingDomains(check.route, loss).anyMatch(domain -> rounds.hasSaturatedLink(domain, nowNs));
-    }
-
-    private IntStream streamQueueingDomains(Route route, Loss loss) {
-        return Arrays.stream(Observers.listQueueingDomains(children, route, loss.fromIndex(), loss.toIndex()));
+        long minCount =
+                Math.max(1, SHUTTING_LOSS_MS * (lossy.deliversSomePackets ? LOSSY_SHUTTING_FACTOR : 1) / silenceMs);
+        boolean isDrained = isPinged && loss.timedOutCount() >= minCount;
+        boolean isOverdue = loss.overdueCount() >= minCount;
+        if (loss.overtakenCount() >= minCount || (isDrained && isOverdue)) {
+            failures.failLossyRoute(
+                    lossy.route,
+                    loss.fromIndex(),
+                    loss.toIndex(),
+                    loss.overtakenCount() >= minCount
+                            ? "probes overtook all packets"
+                            : "all packets timed out despite answered pings",
+                    nowNs);
+        } else if ((isDrained || isOverdue) && !lossy.impairment.health().equals(SILENT_HEALTH)) {
+            impairRoute(lossy.route, SILENT_HEALTH, loss.fromIndex(), loss.toIndex());
+            failures.invalidateSilentRoute(lossy.route, loss.fromIndex(), loss.toIndex(), nowNs);
+        }
     }
 
     private void clearIfRecovered(RouteCheck check) {
@@ -376,6 +401,10 @@ final class RouteChecks {
         }
         lossy.deliversSomePackets |= lossy.hasFirstMeasurementEnded && check.hasDeliveredData();
         lossy.hasFirstMeasurementEnded = true;
+        if (check.hasDeliveredData() && lossy.impairment.health().equals(SILENT_HEALTH)) {
+            lossy.impairment = new Impairment(LOSSY_HEALTH, lossy.impairment.fromIndex(), lossy.impairment.toIndex());
+            failures.impairRoute(lossy.route, lossy.impairment);
+        }
         int packetCount = lossy.hasSteadyLoss || lossy.deliversSomePackets
                 ? RECOVERY_COUNT_AFTER_STEADY_LOSS
                 : RECOVERY_COUNT_AFTER_TOTAL_LOSS;

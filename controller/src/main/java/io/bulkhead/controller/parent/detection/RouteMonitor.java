@@ -11,7 +11,6 @@ import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
 import io.bulkhead.protocol.CounterRequest;
-import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.ImpairedRoute;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.RouteCounters;
@@ -173,9 +172,7 @@ public final class RouteMonitor implements RouteTable.Listener {
             if (route != null) {
                 reportedImpairments.addReport(child, route, impaired.getCause(), nowNs);
                 // A region cannot probe a route that starts outside it, and sees the end of a loss only in packets.
-                if (impaired.getCause() == FlowHealth.Cause.PACKET_LOSS
-                        && child.isRegion
-                        && route.findDomainIndex(child.number) > 0) {
+                if (child.isRegion && route.findDomainIndex(child.number) > 0) {
                     checks.checkRoute(route, true, nowNs);
                 }
             }
@@ -285,7 +282,7 @@ public final class RouteMonitor implements RouteTable.Listener {
             }
             if (route.getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT && !route.isReached()) {
                 rounds.requestCounters(route, false);
-                if (route.isVerified()) {
+                if (route.isVerified() || route.getSilentObserverIndex() > 0) {
                     streamSendingDomains(route).forEach(domain -> rounds.requestPing(domain, nowNs));
                 }
             }

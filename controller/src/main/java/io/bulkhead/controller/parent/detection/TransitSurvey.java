@@ -3,10 +3,12 @@ package io.bulkhead.controller.parent.detection;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 
 /** What has become of the data that neighbours send through one domain, since its witnesses were last checked together. */
 final class TransitSurvey {
@@ -32,6 +34,9 @@ final class TransitSurvey {
 
     /** The routes that do, with the ID of their leg in it. */
     final Map<Route, Long> deliveries = new LinkedHashMap<>();
+
+    /** Those of {@link #losses} that a stalled switch could explain. */
+    final Set<Route> unprovenRoutes = new HashSet<>();
 
     boolean passesProbes;
 
@@ -81,11 +86,16 @@ final class TransitSurvey {
         return 2 * witness.packetsPerSecond() >= MAX_WITNESS_WEIGHT;
     }
 
+    /** Returns whether most losses are proven. The others may have been left before their proof. */
+    boolean isLossProven() {
+        return 2 * losses.keySet().stream().filter(unprovenRoutes::contains).count() < losses.size();
+    }
+
     /** Returns whether the domain drops all data, and not only most of it. */
     boolean isLossTotal() {
         LongSummaryStatistics total = losses.values().stream()
                 .filter(loss -> loss.kind() == Loss.Kind.TOTAL)
-                .mapToLong(Loss::lostCount)
+                .mapToLong(Loss::getLostCount)
                 .summaryStatistics();
         return total.getSum() >= MIN_TOTAL_LOST_COUNT
                 && total.getCount() > MIN_SILENT_PER_DELIVERING_COUNT * (losses.size() - total.getCount());

@@ -115,8 +115,7 @@ final class InspectionRounds {
     }
 
     void expireRounds(long nowNs) {
-        long timeoutNs =
-                RegionQueries.getTimeoutNs(topology) + parent.deadlines().getCongestionNs();
+        long timeoutNs = RegionQueries.getTimeoutNs(topology);
         for (long requestId : roundsById.keySet().toLongArray()) {
             Round round = roundsById.get(requestId);
             round.queries().forEach((domain, query) -> {
@@ -124,7 +123,7 @@ final class InspectionRounds {
                     query.reply = List.of();
                 }
             });
-            if (round.isAnswered() || nowNs - round.startNs() > timeoutNs) {
+            if (round.isAnswered() || parent.deadlines().getWaitNs(round.startNs()) > timeoutNs) {
                 finishRound(roundsById.remove(requestId));
             }
         }

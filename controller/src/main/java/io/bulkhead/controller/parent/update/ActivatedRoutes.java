@@ -79,6 +79,6 @@ final class ActivatedRoutes implements RouteVerifier.Listener<Route> {
     /** A silent controller sends and reports no probe, which says nothing about the route. */
     private boolean isResponsive(int domain, long nowNs) {
         Session session = context.children.findSession(domain);
-        return session != null && session.getLagNs(nowNs) < context.settings.deadlineNs() / 4;
+        return session != null && nowNs - session.getOldestUnappliedNs(nowNs) < context.settings.deadlineNs() / 4;
     }
 }

@@ -4,15 +4,18 @@ import com.google.common.base.Ascii;
 import io.bulkhead.controller.RouteCauseLog;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.FlowHealth;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,7 @@ public final class FailureHandler {
     private final EngineContext context;
     private final ActiveUpdates updates;
     private final LossListener lossListener;
+    private final PathValidator validator;
     private final DelayQueue<Flow> damagedFlows;
     private final DelayQueue<Flow> slowRepairs;
     private final RouteCauseLog failureLog = new RouteCauseLog("Failed");
@@ -47,6 +51,7 @@ public final class FailureHandler {
         this.context = context;
         this.updates = updates;
         this.lossListener = lossListener;
+        validator = new PathValidator(context);
         notices = new FailureNotices(context.parent);
         damagedFlows = new DelayQueue<>(context.settings.pendingDelayNs());
         slowRepairs = new DelayQueue<>((MAX_PENDING_DELAY_MULTIPLE - 1) * context.settings.pendingDelayNs());
@@ -153,6 +158,31 @@ public final class FailureHandler {
 
     /** Fails a route whose packets entered {@code domains[fromIndex]} and did not enter {@code domains[toIndex]}. */
     public void failLossyRoute(Route route, int fromIndex, int toIndex, String evidence, long nowNs) {
+        blameLoss(route, fromIndex, toIndex, nowNs);
+        failRoute(route, evidence + describeSpan(route, fromIndex, toIndex), nowNs);
+    }
+
+    /**
+     * As {@link #failLossyRoute}, for an impaired route whose packets may only be late. A flow without an unimpaired path is
+     * repaired or refused as after a failure, but keeps its entries until it has others.
+     */
+    public void invalidateSilentRoute(Route route, int fromIndex, int toIndex, long nowNs) {
+        if (route.isInherited) {
+            return;
+        }
+        blameLoss(route, fromIndex, toIndex, nowNs);
+        context.parent.routes().closeRoute(route);
+        for (Path path : List.copyOf(route.paths)) {
+            // A pinned flow would never return to the path.
+            if (path.getState() == PathState.LIVE
+                    && !path.flow.getSpec().getPinned()
+                    && FlowRules.listUnimpairedPaths(path.flow).isEmpty()) {
+                validator.invalidatePath(path, Validity.NONCOMPLIANT);
+            }
+        }
+    }
+
+    private void blameLoss(Route route, int fromIndex, int toIndex, long nowNs) {
         implicateDomains(route, fromIndex, toIndex, nowNs);
         for (Path path : route.paths) {
             FailureHistory.blameDomains(path.flow, route, fromIndex, toIndex, nowNs);
@@ -161,7 +191,6 @@ public final class FailureHandler {
                 FailureHistory.blameLink(path.flow, route.getPort(toIndex - 1), nowNs);
             }
         }
-        failRoute(route, evidence + describeSpan(route, fromIndex, toIndex), nowNs);
     }
 
     private String describeSpan(Route route, int fromIndex, int toIndex) {
@@ -233,7 +262,8 @@ public final class FailureHandler {
             if (path.getState() == PathState.LIVE) {
                 if (impairment != null
                         && !impairment.isFoundByChild()
-                        && impairment.health().getCause() == FlowHealth.Cause.PACKET_LOSS) {
+                        && route.isImpairedForAllPaths()
+                        && impairment.health().getCause() != FlowHealth.Cause.PATH_FAILED) {
                     SuspectLinks.recordLoss(
                             context.parent.topology(),
                             path,

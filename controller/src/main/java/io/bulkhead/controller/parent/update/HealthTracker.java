@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Deadlines;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Impairment;
@@ -39,14 +40,16 @@ final class HealthTracker {
     }
 
     void checkChildren(long nowNs) {
-        // Most children being silent looks like congestion without end.
-        long maxLagNs = context.settings.failoverGraceNs()
-                + Math.min(context.parent.deadlines().getCongestionNs(), context.settings.deadlineNs());
+        Deadlines deadlines = context.parent.deadlines();
+        long graceNs = context.settings.failoverGraceNs();
         for (Child child : context.children.getAll()) {
             Session session = child.getSession();
             boolean isSilent = session == null
                     ? silentChildren.get(child.number) || !child.isFailingOver(nowNs)
-                    : session.getLagNs(nowNs) > maxLagNs;
+                    : deadlines.getLagNs(session, nowNs) > graceNs;
+            // A backlog delays the acknowledgements, but does not stop them.
+            isSilent |=
+                    deadlines.getRunningTimeNs(child.getSilentSinceNs(nowNs)) > graceNs + context.settings.deadlineNs();
             if (isSilent != silentChildren.get(child.number)) {
                 silentChildren.set(child.number, isSilent);
                 child.ingressFlows.forEach(direction -> refreshHealth(direction.owner));

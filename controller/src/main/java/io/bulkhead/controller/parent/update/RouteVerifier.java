@@ -93,7 +93,8 @@ public final class RouteVerifier<T> {
     public void repeatProbes(long nowNs) {
 
         for (Verification<T> verification : List.copyOf(verificationsByLabel.values())) {
-            boolean isOverdue = nowNs - verification.startNs > computeTimeoutNs(verification.route);
+            boolean isOverdue =
+                    parent.deadlines().getWaitNs(verification.startNs) > computeTimeoutNs(verification.route);
             if (nowNs < verification.nextProbeNs && !isOverdue) {
                 continue;
             }
@@ -118,8 +119,7 @@ public final class RouteVerifier<T> {
     private long computeTimeoutNs(Route route) {
         long deadlineNs = parent.getSettings().deadlineNs();
         // Only an unusually long route needs more, so a false latency of ordinary size gains a liar no time.
-        long timeoutNs = Math.max(deadlineNs * 3 / 4, route.getLatencyNs() + deadlineNs / 2)
-                + parent.deadlines().getCongestionNs();
+        long timeoutNs = Math.max(deadlineNs * 3 / 4, route.getLatencyNs() + deadlineNs / 2);
         return route.links.length > 2 ? timeoutNs : Math.max(timeoutNs, deadlineNs);
     }
 

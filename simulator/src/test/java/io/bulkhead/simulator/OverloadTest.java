@@ -1,0 +1,162 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.ChainFixture.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.TrustState;
+import io.bulkhead.simulator.cluster.Group;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Stalled switches and a backlogged parent cost time, and neither a path nor a domain's trust. */
+class OverloadTest {
+    /** Each source has only the path through x and y. */
+    private static final String[] HUBS = {
+        "200 s0 x y d0", "200 s1 x", "200 s2 x", "200 s3 x", "200 y d1", "200 y d2", "200 y d3"
+    };
+
+    private static final String[] STAR = {"200 s0 x d0", "200 s1 x d1", "200 s2 x d2", "200 s3 x d3"};
+
+    private static List<FlowSpec> startFlows(ChainFixture fixture) {
+        List<FlowSpec> flows = IntStream.range(0, 4)
+                .mapToObj(index -> fixture.startFlow("s" + index, "d" + index))
+                .toList();
+        fixture.runForMs(2_000);
+        return flows;
+    }
+
+    private static void stallDomain(ChainFixture fixture, String domainId, long durationMs) {
+        fixture.fabric.getDomainSwitches(domainId).forEach(node -> fixture.fabric.stallSwitch(node, durationMs * MS));
+    }
+
+    private static void assertPathsStay(ChainFixture fixture, List<FlowSpec> flows, long durationMs) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+            fixture.runForMs(10);
+            assertThat(flows).as("after %d ms", elapsedMs).allMatch(fixture::isForwarding);
+        }
+    }
+
+    private static void assertRecovered(ChainFixture fixture, List<FlowSpec> flows) {
+        assertThat(flows).map(fixture::getRecord).allSatisfy(record -> {
+            assertThat(record.getState()).isEqualTo(FlowState.INSTALLED);
+            assertThat(record.getHealth().getCause()).isEqualTo(FlowHealth.Cause.NONE);
+        });
+        assertThat(fixture.getParentMetric("bulkhead_domains_suspect")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 4_500, 8_000, 15_000})
+    void stalledDomainLosesNoPath(int stallMs) {
+        ChainFixture fixture = new ChainFixture(STAR);
+        List<FlowSpec> flows = startFlows(fixture);
+
+        for (int count = 0; count < 2; count++) {
+            stallDomain(fixture, "x", stallMs);
+            assertPathsStay(fixture, flows, stallMs + 15_000);
+            assertRecovered(fixture, flows);
+        }
+    }
+
+    @Test
+    void packetsThatGoFromOneStalledDomainToTheNextAreNotLost() {
+        ChainFixture fixture = new ChainFixture(HUBS);
+        List<FlowSpec> flows = startFlows(fixture);
+
+        stallDomain(fixture, "x", 2_000);
+        fixture.runForMs(1_990);
+        stallDomain(fixture, "y", 2_500);
+
+        assertPathsStay(fixture, flows, 15_000);
+        assertRecovered(fixture, flows);
+    }
+
+    @Test
+    void flowOnAStalledDomainShowsDownAndLaterOk() {
+        ChainFixture fixture = new ChainFixture(STAR);
+        FlowSpec flow = fixture.startFlow("s0", "d0");
+        fixture.runForMs(2_000);
+
+        stallDomain(fixture, "x", 8_000);
+        fixture.runForMs(6_000);
+
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.DOWN);
+        assertThat(fixture.getTrustState("x")).isEqualTo(TrustState.HEALTHY);
+        assertPathsStay(fixture, List.of(flow), 15_000);
+        assertRecovered(fixture, List.of(flow));
+    }
+
+    /** Every switch answers its pings, so the packets seem lost until they arrive. */
+    @Test
+    void linkThatHoldsPacketsWithinTheTimeoutOfTheirClassLosesNoPath() {
+        ChainFixture fixture = new ChainFixture(STAR);
+        List<FlowSpec> flows = startFlows(fixture);
+
+        fixture.fabric.setExtraLatency(fixture.getWire("x-d0"), 2_500 * MS);
+        assertPathsStay(fixture, flows, 2_500);
+        fixture.fabric.setExtraLatency(fixture.getWire("x-d0"), 0);
+
+        assertPathsStay(fixture, flows, 20_000);
+        assertRecovered(fixture, flows);
+    }
+
+    @Test
+    void backlogOfTheParentCountsAgainstNoChild() {
+        ChainFixture fixture = new ChainFixture(STAR);
+        List<FlowSpec> flows = new ArrayList<>(startFlows(fixture));
+        List<String> complaints = recordComplaints(fixture, flows);
+
+        // The round trip grows to 4 s, and returns.
+        for (int step = 0; step <= 80; step++) {
+            fixture.cluster
+                    .getGroup(Network.PARENT_GROUP)
+                    .setMessageDelay(Math.min(20, Math.min(step, 80 - step)) * 100 * MS);
+            flows.add(fixture.putFlow(fixture.createFlow("s" + step % 4, "d" + step / 4 % 4), 400));
+        }
+        fixture.runForMs(5_000);
+
+        assertNoChildIsBlamed(fixture, flows, complaints);
+    }
+
+    /** The parent's stall is excused once. It used to lengthen the following deadlines by four times its duration. */
+    @Test
+    void stallOfTheParentGivesASilentDomainNoMoreTime() {
+        ChainFixture fixture = new ChainFixture("200 a b e", "400 a x e", "600 a c e");
+        FlowSpec flow = fixture.startFlow("a", "e");
+        fixture.cluster.getGroup("x").injectFault(Group.Fault.ISOLATE, 60_000 * MS, true);
+        FlowSpec other = fixture.putFlow(fixture.createFlow("a", "e"), 1);
+        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.PAUSE, 1_200 * MS, true);
+        fixture.cutLink("a-b");
+        fixture.runForMs(1_200);
+
+        assertThat(fixture.measureMsUntil(
+                        () -> fixture.isRoutedThrough(flow, "c") && fixture.isRoutedThrough(other, "c")))
+                .isLessThan(1_200);
+    }
+
+    private static List<String> recordComplaints(ChainFixture fixture, List<FlowSpec> flows) {
+        List<String> complaints = new ArrayList<>();
+        fixture.repeatTask(
+                10,
+                () -> flows.stream()
+                        .map(fixture::getRecord)
+                        .filter(record -> record != null && (record.hasRefusal() || record.hasHealth()))
+                        .forEach(record -> complaints.add(record.getRefusal().getDetail()
+                                + record.getHealth().getCause())));
+        return complaints;
+    }
+
+    private static void assertNoChildIsBlamed(ChainFixture fixture, List<FlowSpec> flows, List<String> complaints) {
+        assertThat(complaints.stream().distinct()).isEmpty();
+        assertThat(fixture.getParentMetric("bulkhead_slow_domains_total")).isZero();
+        assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isZero();
+        assertRecovered(fixture, flows);
+    }
+}
