@@ -16,6 +16,7 @@ import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.ReplyBatch;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.UplinkCosts;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -107,6 +108,9 @@ public final class BoundaryFilter {
                 .addAllPorts(selectValues(costs.getPortsList(), 0, columns))
                 .clearPortLatenciesUs()
                 .clearAccessCosts();
+        if (costs.getPortGroupsCount() > 0) {
+            filtered.clearPortGroups().addAllPortGroups(selectValues(costs.getPortGroupsList(), 0, columns));
+        }
         for (int row : columns) {
             filtered.addAllPortLatenciesUs(
                     selectValues(costs.getPortLatenciesUsList(), row * costs.getPortsCount(), columns));
@@ -114,12 +118,20 @@ public final class BoundaryFilter {
         for (AccessCosts access : costs.getAccessCostsList()) {
             List<Integer> knownEndpoints = selectKnown(access.getEndpointsList(), endpoints);
             if (!knownEndpoints.isEmpty()) {
-                filtered.addAccessCosts(AccessCosts.newBuilder()
-                        .addAllEndpoints(knownEndpoints)
-                        .addAllLatenciesUs(selectValues(access.getLatenciesUsList(), 0, columns)));
+                AccessCosts.Builder row = access.toBuilder().clearEndpoints().addAllEndpoints(knownEndpoints);
+                filtered.addAccessCosts(columns.length == costs.getPortsCount() ? row : filterColumns(row, columns));
             }
         }
         return filtered.build();
+    }
+
+    private static AccessCosts.Builder filterColumns(AccessCosts.Builder row, int[] columns) {
+        for (UplinkCosts.Builder uplink : row.getUplinksBuilderList()) {
+            List<Integer> latenciesUs = selectValues(uplink.getLatenciesUsList(), 0, columns);
+            uplink.clearLatenciesUs().addAllLatenciesUs(latenciesUs);
+        }
+        List<Integer> latenciesUs = selectValues(row.getLatenciesUsList(), 0, columns);
+        return row.clearLatenciesUs().addAllLatenciesUs(latenciesUs);
     }
 
     private void addMovedPorts(CostAdvertisement costs) {

@@ -13,6 +13,9 @@ public final class CapacityLedger {
 
     final long[] residualsKbps;
 
+    /** By switch: the reservations of the legs that start or end there. */
+    final long[] terminatedKbps;
+
     /** The residuals of the ledger that this one follows, when it last did. */
     private final long[] baseResidualsKbps;
 
@@ -20,6 +23,7 @@ public final class CapacityLedger {
     private final int[] stalePathCounts;
 
     CapacityLedger(InteriorGraph graph) {
+        terminatedKbps = new long[graph.getSwitchCount()];
         stalePathCounts = new int[2 * graph.getLinkCount()];
         residualsKbps = new long[2 * graph.getLinkCount()];
         Arrays.setAll(residualsKbps, directedLink -> graph.capacitiesKbps[directedLink >> 1]);
@@ -37,6 +41,8 @@ public final class CapacityLedger {
     }
 
     public void reserve(Leg leg, long bandwidthKbps) {
+        terminatedKbps[leg.getStartSwitch()] += bandwidthKbps;
+        terminatedKbps[leg.getEndSwitch()] += bandwidthKbps;
         for (int link : leg.links) {
             residualsKbps[link] -= bandwidthKbps;
         }

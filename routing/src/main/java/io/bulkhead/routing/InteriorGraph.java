@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * One domain's switches and links on primitive arrays. Immutable. Each count is one more than the highest number, so
@@ -33,6 +34,15 @@ public final class InteriorGraph {
 
     /** By switch: the numbers of its endpoints. */
     final int[][] switchEndpoints;
+
+    /** By switch: the number under which the parent knows its terminals, from 1; or 0 if it has none. */
+    final int[] switchGroups;
+
+    /** The switch of each group, in their order, which is that of their first ports, and then of their first endpoints. */
+    final int[] groupSwitches;
+
+    /** By directed link: a keyed hash, or 0 if the switch that it leaves has no endpoint. */
+    final int[] uplinkIds;
 
     /** By switch: the directed links that leave it. */
     final int[][] outgoingLinks;
@@ -75,6 +85,18 @@ public final class InteriorGraph {
             endpointLists[endpoint.getSwitchNumber()].add(endpoint.getNumber());
         }
         switchEndpoints = IntLists.toArrays(endpointLists);
+        groupSwitches = IntStream.concat(
+                        Arrays.stream(ports).map(this::findPortSwitch),
+                        inventory.getEndpointsList().stream()
+                                .mapToInt(AccessPort::getNumber)
+                                .sorted()
+                                .map(this::findEndpointSwitch))
+                .distinct()
+                .toArray();
+        switchGroups = new int[switchCount];
+        for (int index = 0; index < groupSwitches.length; index++) {
+            switchGroups[groupSwitches[index]] = index + 1;
+        }
 
         int linkCount = getArraySize(inventory.getLinksList(), InteriorLink::getNumber);
         toSwitches = new int[2 * linkCount];
@@ -102,6 +124,12 @@ public final class InteriorGraph {
             linkSrlgs[number] = srlgs.toIntArray();
         }
         outgoingLinks = IntLists.toArrays(outgoingLists);
+        uplinkIds = new int[2 * linkCount];
+        Arrays.setAll(
+                uplinkIds,
+                link -> switchEndpoints[getFromSwitch(link)].length == 0
+                        ? 0
+                        : legHash.hashInt(link).asInt() | 1);
         IntArrayList[] srlgLists = IntLists.createLists(inventory.getPrivateSrlgsCount() + sharedSrlgIndexes.size());
         for (int link = 0; link < linkCount; link++) {
             for (int srlg : linkSrlgs[link]) {

@@ -74,6 +74,15 @@ public final class InteriorRouter {
         return AdvertisementBuilder.buildAdvertisement(graph, state);
     }
 
+    public InteriorCuts createCuts() {
+        return new InteriorCuts(graph, state, ledger);
+    }
+
+    /** Returns the number of corrections so far, of any router with this ledger, that depended on capacity. */
+    public long getShortageCount() {
+        return shortages.correctionCount;
+    }
+
     /**
      * Finds the legs of a request. The caller first releases the flow's previous hold.
      *
@@ -95,6 +104,7 @@ public final class InteriorRouter {
                 request.getKeepsReservations());
         LegOffer offer = finder.runWithCredits(load, () -> requestSolver.solveRequest(request, findLeg));
         if (offer.answer().getCorrection().getCapacityLimited()) {
+            shortages.correctionCount++;
             finder.watchFullLinks(shortages);
         }
         List<InteriorCondition.Row> rows = requestSolver.copyCorrectionRows();

@@ -86,13 +86,15 @@ final class InteriorState {
     int[] getDistancesUs(int origin) {
         int[] distances = distancesUs[origin];
         if (distances == null) {
-            distances = computeDistancesUs(origin);
+            distances = new int[graph.getSwitchCount()];
+            Arrays.setAll(distances, searchTree(origin)::getDistanceUs);
             distancesUs[origin] = distances;
         }
         return distances;
     }
 
-    private int[] computeDistancesUs(int origin) {
+    /** Returns the shortest paths from {@code origin}, whose predecessors are directed links. Valid until the next call. */
+    SearchTree searchTree(int origin) {
         int[][] allArcs = getArcs();
         tree.clear();
         if (isSwitchUsable(origin)) {
@@ -107,8 +109,6 @@ final class InteriorState {
                 }
             }
         }
-        int[] distances = new int[graph.getSwitchCount()];
-        Arrays.setAll(distances, tree::getDistanceUs);
-        return distances;
+        return tree;
     }
 }

@@ -38,6 +38,11 @@ final class LegCache {
         for (int srlg : graph.getSharedSrlgs(leg)) {
             description.addSharedSrlgs(srlg);
         }
+        if (leg.links.length > 0) {
+            description
+                    .setSourceUplink(graph.uplinkIds[leg.links[0]])
+                    .setDestinationUplink(leg.hasExitPort() ? 0 : graph.uplinkIds[leg.links[leg.links.length - 1] ^ 1]);
+        }
         return new Entry(leg, description.build());
     }
 }

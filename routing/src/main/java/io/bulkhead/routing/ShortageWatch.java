@@ -15,6 +15,8 @@ public final class ShortageWatch {
     /** By link and class: the least residual at which one of the requests would have fitted. */
     private final Int2LongMap thresholdsKbps = new Int2LongLinkedOpenHashMap();
 
+    long correctionCount;
+
     ShortageWatch(CapacityLedger ledger) {
         this.ledger = ledger;
     }

@@ -131,7 +131,7 @@ class InteriorRouterTest {
                 .containsExactly(6);
         assertThat(router.computeAdvertisement().getAccessCostsList())
                 .extracting(row -> row.getLatenciesUs(0))
-                .containsExactly(0, 1, 6, Latency.UNREACHABLE);
+                .containsExactly(0, 6, Latency.UNREACHABLE, 1);
 
         router.setSwitchUsable(1, true);
         assertThat(placePair(7, List.of(), null).refusal()).isNull();

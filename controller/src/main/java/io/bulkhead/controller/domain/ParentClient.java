@@ -2,6 +2,7 @@ package io.bulkhead.controller.domain;
 
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_SESSION;
 
+import io.bulkhead.controller.domain.allocation.CutReporter;
 import io.bulkhead.controller.domain.ingress.IngressFlow;
 import io.bulkhead.controller.domain.ingress.IngressTable;
 import io.bulkhead.controller.domain.plan.PlanTable;
@@ -39,6 +40,7 @@ final class ParentClient implements Uplink.Child {
     private final CommandProcessor processor;
     private final PlanTable plans;
     private final FindingReporter findings;
+    private final CutReporter cuts;
     private final TokenBucket probeReportLimit;
     private final Uplink uplink;
     private boolean isNetworkChanged;
@@ -53,6 +55,7 @@ final class ParentClient implements Uplink.Child {
         this.flows = flows;
         this.processor = processor;
         findings = new FindingReporter(context, flows);
+        cuts = new CutReporter(context.interior);
         uplink = new Uplink(context.environment, this);
         probeReportLimit = new TokenBucket(PROBE_REPORT_BURST_COUNT, PROBE_REPORT_INTERVAL_NS);
     }
@@ -174,6 +177,7 @@ final class ParentClient implements Uplink.Child {
         context.neighbours.addPortStatuses(report, true, nowNs);
         context.drains.addDrainedLegs(report, true, nowNs);
         addNetworkChanges(report);
+        cuts.addAllCuts(report, nowNs);
         findings.addState(report, true);
         context.routes.addFailedRoutes(report);
         flows.addStatuses(report);
@@ -197,7 +201,7 @@ final class ParentClient implements Uplink.Child {
         }
         boolean isDue = isAwaited
                 ? !hasMoreCommands || current.getReportAgeNs(nowNs) >= context.settings.busyReportIntervalNs()
-                : current.isBackgroundReportDue(!context.reports.isEmpty(), nowNs);
+                : current.isBackgroundReportDue(!context.reports.isEmpty() || cuts.hasChanges(), nowNs);
         if (!isDue && !isNetworkChanged && !findings.hasChanges() && !context.neighbours.hasDuePortStatus(nowNs)) {
             return;
         }
@@ -208,6 +212,7 @@ final class ParentClient implements Uplink.Child {
             context.routes.addFailedRoutes(report);
         }
         context.drains.addDrainedLegs(report, false, nowNs);
+        cuts.addChanges(report, isNetworkChanged, nowNs);
         if (isNetworkChanged) {
             addNetworkChanges(report);
         }

@@ -49,6 +49,7 @@ public final class Interior {
     private BitSet drainedSwitches = new BitSet();
     private long reservedKbps;
     private long releaseCount;
+    private long changeCount;
     private int stalePathCount;
 
     Interior(DomainInventory inventory, DomainSettings settings) {
@@ -217,6 +218,7 @@ public final class Interior {
         router.getLedger().reserve(leg, bandwidthKbps);
         reservedKbps += bandwidthKbps * leg.getLinkCount();
         portLoads.changeLoad(leg, bandwidthKbps);
+        changeCount++;
     }
 
     public void release(Leg leg, long bandwidthKbps) {
@@ -224,6 +226,7 @@ public final class Interior {
         reservedKbps -= bandwidthKbps * leg.getLinkCount();
         portLoads.changeLoad(leg, -bandwidthKbps);
         releaseCount++;
+        changeCount++;
     }
 
     /** Counts a path that a silent switch may still use. */
@@ -258,6 +261,11 @@ public final class Interior {
     /** Returns the sum of the reservations on all directed links. */
     public long getReservedKbps() {
         return reservedKbps;
+    }
+
+    /** Returns a number that changes with every reservation and release. */
+    public long getChangeCount() {
+        return changeCount;
     }
 
     /** Returns a number that changes whenever capacity is freed. */
