@@ -72,7 +72,6 @@ class LiarReleaseTest {
 
     /** Every path through the region crosses its domain b. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void legsThatShareADomainOfARegionAreFound() {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST, Map.of("b", "middle", "c", "middle"), "200 a b e", "200 a b e", "100 b b", "200 b c");

@@ -10,6 +10,8 @@ import io.bulkhead.protocol.LegQuery;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ public record InspectedPart(PathPart part, List<PathPart> partners, DisjointLegs
                         DisjointLegs.newBuilder()
                                 .setNodeDisjoint(diversity.contains(Diversity.NODE))
                                 .setSrlgDisjoint(diversity.contains(Diversity.SRLG))
+                                .setDomainDisjoint(diversity.contains(Diversity.DOMAIN))
                                 .addEndpoints(direction.source.getNumber())
                                 .addEndpoints(direction.destination.getNumber())
                                 .build());
@@ -68,16 +71,35 @@ public record InspectedPart(PathPart part, List<PathPart> partners, DisjointLegs
                     .addAllLegs(partnerLegs)
                     .clearEndpoints()
                     .addAllEndpoints(rules.getEndpointsList().stream()
-                            .filter(number -> {
-                                EndpointEntry endpoint = topology.findEndpoint(number);
-                                return endpoint != null && endpoint.getDomain() == visit.domain();
-                            })
+                            .filter(number -> isInDomain(topology, number, visit.domain()))
                             .toList()));
         }
         return query.build();
     }
 
-    boolean sharesBoundaryLink() {
+    private static boolean isInDomain(BoundaryTopology topology, int endpointNumber, int domain) {
+        EndpointEntry endpoint = topology.findEndpoint(endpointNumber);
+        return endpoint != null && endpoint.getDomain() == domain;
+    }
+
+    /** Returns whether the part breaks its rules in what this group can see. Its children check the rest. */
+    boolean overlapsPartners(BoundaryTopology topology) {
+        return sharesBoundaryLink() || (rules.getDomainDisjoint() && sharesTransitDomain(topology));
+    }
+
+    private boolean sharesTransitDomain(BoundaryTopology topology) {
+        Set<Integer> partnerDomains = partners.stream()
+                .flatMap(partner -> partner.listVisits(topology).stream())
+                .map(PathPart.Visit::domain)
+                .collect(Collectors.toSet());
+        return part.listVisits(topology).stream()
+                .map(PathPart.Visit::domain)
+                .anyMatch(domain -> partnerDomains.contains(domain)
+                        && !topology.isRegion(domain)
+                        && rules.getEndpointsList().stream().noneMatch(number -> isInDomain(topology, number, domain)));
+    }
+
+    private boolean sharesBoundaryLink() {
         return partners.stream()
                 .flatMap(partner -> partner.record().getRoute().getLinksList().stream())
                 .anyMatch(link ->

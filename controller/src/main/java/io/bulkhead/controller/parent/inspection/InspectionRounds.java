@@ -142,7 +142,7 @@ final class InspectionRounds {
     }
 
     private LegProperties joinLegs(Round round, InspectedPart part) {
-        LegProperties.Builder joined = LegProperties.newBuilder().setIsInvalid(part.sharesBoundaryLink());
+        LegProperties.Builder joined = LegProperties.newBuilder().setIsInvalid(part.overlapsPartners(topology));
         IntSet srlgs = new IntAVLTreeSet();
         long latencyUs = 0;
         for (PathPart.Visit visit : part.listVisits(topology)) {
