@@ -2,7 +2,9 @@ package io.bulkhead.cli;
 
 import static io.bulkhead.cli.TestDeployment.tryCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.bulkhead.client.ClientConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +32,31 @@ class NetworkCommandTest {
     void rejectsAddressesThatNoHostCanHave() throws IOException {
         assertThat(validateExample(Map.of("10.99.0.1", "169.254.1.1", "10.99.0.2", "239.1.1.1")))
                 .contains("is the gateway address", "is a multicast");
+    }
+
+    @Test
+    void rejectsAMulticastMac() throws IOException {
+        assertThat(validateExample(Map.of("02:00:00:00:00:01", "01:00:5e:00:00:01")))
+                .contains("endpoint pmu: mac=\"01:00:5e:00:00:01\" is a multicast address");
+    }
+
+    @Test
+    void rejectsSrlgIdsThatDifferOnlyInCase() throws IOException {
+        assertThat(validateExample(Map.of(
+                        "\"id\": \"lease-w1\"", "\"id\": \"lease-w1\", \"srlgs\": [\"duct-7\"]",
+                        "\"id\": \"lease-w2\"", "\"id\": \"lease-w2\", \"srlgs\": [\"Duct-7\"]")))
+                .contains("link lease-w2: srlgs has \"Duct-7\", and link lease-w1 has \"duct-7\"");
+    }
+
+    @Test
+    void rejectsAnUnknownFieldOfTheClientFile() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("client.json"),
+                "{\"url\": \"https://localhost:1\", \"URLs\": [], \"token\": \"secret\", \"ca_file\": \"ca.pem\"}");
+
+        assertThatIOException()
+                .isThrownBy(() -> ClientConfig.readFile(file))
+                .withMessageContaining("unknown field \"URLs\"; the nearest is \"urls\"");
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.bulkhead.client;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.bulkhead.model.io.JsonFields;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,20 +33,18 @@ public record ClientConfig(List<String> urls, String token, Path caFile) {
             throw new IOException(
                     file + ": invalid JSON on line " + e.getLocation().getLineNr(), e);
         }
-        Set<String> urls = new LinkedHashSet<>();
-        urls.add(getText(file, root, "url"));
-        root.path("urls").forEach(url -> urls.add(url.asText()));
-        return new ClientConfig(
-                List.copyOf(urls),
-                getText(file, root, "token"),
-                file.toAbsolutePath().resolveSibling(getText(file, root, "ca_file")));
-    }
-
-    private static String getText(Path file, JsonNode root, String field) throws IOException {
-        if (!root.path(field).isTextual()) {
-            throw new IOException(file + ": " + field + " is required and must be a string");
+        try {
+            JsonFields fields = new JsonFields(root);
+            fields.checkFieldNames("url", "urls", "token", "ca_file");
+            Set<String> urls = new LinkedHashSet<>(List.of(fields.getString("url")));
+            urls.addAll(fields.getStrings("urls"));
+            return new ClientConfig(
+                    List.copyOf(urls),
+                    fields.getString("token"),
+                    file.toAbsolutePath().resolveSibling(fields.getString("ca_file")));
+        } catch (IllegalArgumentException e) {
+            throw new IOException(file + ": " + e.getMessage(), e);
         }
-        return root.path(field).asText();
     }
 
     /** Omits the token. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
@@ -13,11 +14,13 @@ import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.bulkhead.model.io.FieldNames;
 import io.bulkhead.transport.Address;
 import io.bulkhead.transport.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 
 /** Reads and writes records as JSON with snake_case names. A missing or unknown field is an error. */
@@ -25,6 +28,7 @@ public final class JsonFiles {
     static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
             .enable(SerializationFeature.INDENT_OUTPUT, SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
@@ -53,11 +57,15 @@ public final class JsonFiles {
         if (error.getCause() instanceof IllegalArgumentException cause) {
             return String.valueOf(cause.getMessage());
         }
-        if (error instanceof UnrecognizedPropertyException) {
-            return "is not a field of this version; correct its name, or run the version of Bulkhead that wrote the file";
+        if (error instanceof UnrecognizedPropertyException unknown) {
+            List<String> names =
+                    unknown.getKnownPropertyIds().stream().map(String::valueOf).toList();
+            return "is not a field of this version, whose nearest is \""
+                    + FieldNames.findNearest(unknown.getPropertyName(), names)
+                    + "\"; correct its name, or run the version of Bulkhead that wrote the file";
         }
         return error.getOriginalMessage().contains(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES.name())
-                ? "is missing; if a version before 0.2.0 wrote the file, run 'bulkhead init' again"
+                ? "is missing; correct its spelling or, if a version before 0.2.0 wrote the file, run 'bulkhead init' again"
                 : error.getOriginalMessage();
     }
 

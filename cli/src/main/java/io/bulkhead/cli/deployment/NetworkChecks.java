@@ -17,12 +17,15 @@ import io.bulkhead.routing.SpeedOfLight;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Rejects a well-formed network that could not work once deployed. */
 final class NetworkChecks {
     private static final int MAX_LISTED_COUNT = 20;
+    private static final long MULTICAST_MAC_BIT = 1L << 40;
 
     private final Network network;
 
@@ -35,6 +38,7 @@ final class NetworkChecks {
     static Network readNetwork(Path file) throws IOException {
         NetworkChecks checks = new NetworkChecks(NetworkFile.read(file));
         checks.network.endpoints().forEach(checks::checkAddress);
+        checks.checkSrlgIds();
         Inventories.split(checks.network, () -> 0).parent().getDomainsList().forEach(checks::checkCoordinates);
         if (!checks.errors.isEmpty()) {
             throw new IllegalArgumentException(
@@ -50,6 +54,23 @@ final class NetworkChecks {
             errors.add(prefix + "is the gateway address that every switch answers for");
         } else if (firstOctet == 0 || firstOctet == 127 || firstOctet >= 224) {
             errors.add(prefix + "is a multicast, loopback or reserved address; expected the unicast address of a host");
+        }
+        if ((endpoint.mac() & MULTICAST_MAC_BIT) != 0) {
+            errors.add("endpoint " + endpoint.id() + ": mac=\"" + Addresses.formatMac(endpoint.mac())
+                    + "\" is a multicast address; expected the address of a host, whose first octet is even");
+        }
+    }
+
+    /** Two spellings of one SRLG would count as independent risks. */
+    private void checkSrlgIds() {
+        Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        for (String id : network.srlgs()) {
+            String other = spellings.putIfAbsent(id, id);
+            if (other != null) {
+                errors.add("link " + network.getSrlgLinks(id).get(0).id() + ": srlgs has \"" + id + "\", and link "
+                        + network.getSrlgLinks(other).get(0).id() + " has \"" + other
+                        + "\", which differ only in case; expected one spelling, or distinct IDs");
+            }
         }
     }
 

@@ -98,6 +98,7 @@ public final class WorkloadFiles {
     }
 
     private static ScenarioFile parseScenario(JsonFields fields, Network network) {
+        fields.checkFieldNames("duration_ms", "changes", "events");
         long durationMs = fields.getLong("duration_ms", 0, Integer.MAX_VALUE);
         List<Event> events = fields.getObjects("events", eventFields -> {
             Event event = EventJson.parseStrictly(eventFields);
@@ -111,6 +112,7 @@ public final class WorkloadFiles {
     }
 
     private static Change parseChange(JsonFields fields, Network network) {
+        fields.checkFieldNames("at_ms", "op", "id", "flow");
         long atMs = fields.getLong("at_ms", 0, Long.MAX_VALUE);
         FlowSpec flow = OperationJson.parseFlow(fields);
         if (flow == null) {

@@ -88,6 +88,22 @@ class WorkloadFilesTest {
                 .withMessageContainingAll("bad.json", "events[0]", expectedMessage);
     }
 
+    @ParameterizedTest
+    @CsvSource({"change,op,the nearest is \"changes\"", "changes,operation,the nearest is \"op\""})
+    void namesAnUnknownFieldOfAScenarioOrAChange(String changesField, String opField, String expectedMessage)
+            throws IOException {
+        Files.writeString(
+                Files.createDirectory(directory.resolve("scenarios")).resolve("bad.json"),
+                "{\"duration_ms\": 10, \"%s\": \"changes.jsonl\"}".formatted(changesField));
+        Files.writeString(
+                directory.resolve("changes.jsonl"),
+                "{\"at_ms\": 1, \"%s\": \"delete\", \"id\": \"f\"}".formatted(opField));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> WorkloadFiles.readScenario(directory, "bad", network))
+                .withMessageContaining(expectedMessage);
+    }
+
     private static FlowSpec createFlow(int port) {
         return FlowSpec.newBuilder()
                 .setId("flow-" + port)

@@ -33,10 +33,14 @@ public final class JsonFields {
     public void checkFieldNames(List<String> knownNames) {
         node.fieldNames().forEachRemaining(name -> {
             if (has(name) && !knownNames.contains(name)) {
-                throw new IllegalArgumentException(
-                        "unknown field " + quote(TextNode.valueOf(name)) + "; expected one of " + knownNames);
+                throw new IllegalArgumentException("unknown field " + quote(TextNode.valueOf(name))
+                        + "; the nearest is \"" + FieldNames.findNearest(name, knownNames) + "\", of " + knownNames);
             }
         });
+    }
+
+    public void checkFieldNames(String... knownNames) {
+        checkFieldNames(List.of(knownNames));
     }
 
     public JsonNode getNode(String name) {
@@ -91,7 +95,7 @@ public final class JsonFields {
 
     public double getDouble(String name, double min, double max) {
         JsonNode value = getNode(name);
-        if (!value.isNumber() || value.doubleValue() < min || value.doubleValue() > max) {
+        if (!value.isNumber() || !(value.doubleValue() >= min && value.doubleValue() <= max)) {
             throw reject(name, "a number from " + min + " to " + max);
         }
         return value.doubleValue();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -22,17 +23,27 @@ import java.util.function.Function;
  * IllegalArgumentException} that names the file.
  */
 public final class JsonFiles {
+    /** A network of 6,000 switches takes about 5 MiB. */
+    private static final int MAX_OBJECT_MIB = 64;
+
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS, JsonReadFeature.ALLOW_YAML_COMMENTS)
+            // JsonFields rejects NaN, and names its field.
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
 
     private JsonFiles() {}
 
     public static <T> T readObject(Path file, Function<JsonFields, T> parser) throws IOException {
         try (InputStream input = InputFiles.open(file)) {
+            byte[] content = input.readNBytes((MAX_OBJECT_MIB << 20) + 1);
+            if (content.length > MAX_OBJECT_MIB << 20) {
+                throw new IllegalArgumentException("the content exceeds " + MAX_OBJECT_MIB + " MiB");
+            }
             return parser.apply(new JsonFields(MAPPER.reader()
                     .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-                    .readTree(input)));
+                    .readTree(content)));
         } catch (JsonProcessingException e) {
             throw describeSyntaxError(file, e);
         } catch (IllegalArgumentException e) {

@@ -27,7 +27,7 @@ public final class Addresses {
     }
 
     public static long parseMac(String text) {
-        if (!MAC.matcher(text).matches()) {
+        if (!MAC.matcher(text).matches() || text.matches("[0:-]+")) {
             throw new IllegalArgumentException("mac=\"" + text + "\"; expected an address such as 02:00:0a:01:00:11");
         }
         return HexFormat.fromHexDigitsToLong(text.replaceAll("[:-]", ""));

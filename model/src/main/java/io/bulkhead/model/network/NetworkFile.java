@@ -46,6 +46,7 @@ public final class NetworkFile {
 
     private static Network read(Path file, boolean isWorkload) throws IOException {
         return JsonFiles.readObject(file, fields -> {
+            fields.checkFieldNames("domains", "switches", "links", "endpoints", "plan_budget", "audit_log_mib");
             Network network = parseElements(fields, isWorkload);
             if (fields.has("plan_budget")) {
                 network = network.withPlanBudget(fields.getInt("plan_budget", 0, Network.MAX_PLAN_BUDGET));
@@ -110,6 +111,7 @@ public final class NetworkFile {
     }
 
     private static Domain parseDomain(JsonFields fields) {
+        fields.checkFieldNames("id", "region", "kind");
         String kind = fields.has("kind") ? fields.getString("kind").toLowerCase(Locale.ROOT) : null;
         if (kind != null && !DOMAIN_KINDS.contains(kind)) {
             throw fields.reject("kind", "one of " + DOMAIN_KINDS);
@@ -118,6 +120,7 @@ public final class NetworkFile {
     }
 
     private static Switch parseSwitch(JsonFields fields) {
+        fields.checkFieldNames("id", "domain", "datapath_id", "latitude", "longitude");
         Location location = fields.has("latitude") || fields.has("longitude")
                 ? new Location(fields.getDouble("latitude", -90, 90), fields.getDouble("longitude", -180, 180))
                 : null;
@@ -140,6 +143,8 @@ public final class NetworkFile {
     }
 
     private static Link parseLink(JsonFields fields, boolean isWorkload) {
+        fields.checkFieldNames(
+                "id", "a", "b", "latency_us", "capacity_mbps", "reservable_mbps", "srlgs", "a_port", "b_port");
         long capacityKbps = parseRateKbps(fields, "capacity_mbps");
         long reservableKbps = LinkCapacities.computeDefaultReservableKbps(capacityKbps);
         if (fields.has("reservable_mbps")) {
@@ -172,6 +177,7 @@ public final class NetworkFile {
     }
 
     private static Endpoint parseEndpoint(JsonFields fields) {
+        fields.checkFieldNames("id", "switch", "ip", "port", "mac");
         return new Endpoint(
                 fields.getString("id"),
                 fields.getString("switch"),

@@ -3,7 +3,10 @@ package io.bulkhead.model.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.bulkhead.model.io.InputFiles;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -80,9 +83,12 @@ class NetworkFileTest {
     @CsvSource(delimiter = '|', textBlock = """
             "latency_us": 120    | "latency_us": -1              | links[0]: latency_us=-1
             "latency_us": 120    | "latency_us": "120"           | links[0]: latency_us="120"
-            "latency_us": 120    | "latency": 120                | links[0]: latency_us is missing
+            "latency_us": 120    | "latency_us": null            | links[0]: latency_us is missing
             "capacity_mbps": 2.5 | "capacity_mbps": 0            | links[0]: capacity_mbps=0
             "a_port": 1          | "reservable_mbps": 1001       | links[1]: reservable_mbps=1001; expected at most
+            "capacity_mbps": 2.5 | "capacity_mbps": NaN          | links[0]: capacity_mbps="NaN"; expected a number
+            "latency_us": 120    | "latency_us": Infinity        | links[0]: latency_us="Infinity"; expected an integer
+            "0A:00:00:00:00:01"  | "00:00:00:00:00:00"           | endpoints[1]: mac="00:00:00:00:00:00"
             "b": "s1"            | "b": "s9"                     | link l2: b="s9"
             "b": "s1"            | "b": "n2"                     | link l2: b="n2"
             "id": "l2"           | "id": "l1"                    | link id="l1" is not unique
@@ -100,6 +106,45 @@ class NetworkFileTest {
                 .isThrownBy(() -> readNetwork(NETWORK.replace(valid, invalid)))
                 .withMessageContaining("network.json")
                 .withMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "srlgs,srlg",
+        "srlgs,SRLGs",
+        "datapath_id,dpid",
+        "mac,MAC",
+        "links,Links",
+        "latency_us,latency",
+        "kind,knid",
+        "a_port,port_a",
+        "capacity_mbps,capacity_kbps",
+        "endpoints,endpoint"
+    })
+    void namesAnUnknownFieldAndTheNearestValidOne(String valid, String misspelt) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readNetwork(NETWORK.replace('"' + valid + '"', '"' + misspelt + '"')))
+                .withMessageContaining("unknown field \"%s\"; the nearest is \"%s\"", misspelt, valid);
+    }
+
+    @Test
+    void acceptsComments() throws IOException {
+        String commented = "// The grid\n" + NETWORK.replace("\"links\": [", "/* leased */ \"links\": [ # two\n");
+
+        assertThat(readNetwork(commented).links())
+                .isEqualTo(readNetwork(NETWORK).links());
+    }
+
+    @Test
+    void refusesAFileAboveTheSizeLimit() throws IOException {
+        Path file = directory.resolve("network.json.gz");
+        try (OutputStream output = InputFiles.create(file)) {
+            output.write((NETWORK + " ".repeat(64 << 20)).getBytes(StandardCharsets.UTF_8));
+        }
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> NetworkFile.read(file))
+                .withMessageContaining("exceeds 64 MiB");
     }
 
     private Network readNetwork(String json) throws IOException {

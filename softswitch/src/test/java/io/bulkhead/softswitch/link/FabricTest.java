@@ -37,7 +37,7 @@ final class FabricTest {
     private static final Wiring WIRING = new Wiring(new Network(
             List.of(new Domain("d", null, null)),
             List.of(new Switch("a", "d"), new Switch("b", "d")),
-            List.of(new Link("l", "a", "b", LATENCY_US, 8000, List.of())),
+            List.of(new Link("l", "a", "b", LATENCY_US, 8000, List.of()).withCapacityKbps(8000)),
             List.of(new Endpoint("x", "a", 1), new Endpoint("y", "b", 2))));
 
     private final List<Fabric> fabrics = new ArrayList<>();

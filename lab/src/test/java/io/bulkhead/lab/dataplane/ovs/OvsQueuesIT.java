@@ -49,7 +49,7 @@ class OvsQueuesIT {
     private static final Network NETWORK = new Network(
             List.of(new Domain("north", null, null)),
             List.of(new Switch("near", "north"), new Switch("far", "north")),
-            List.of(new Link("link", "near", "far", 100, CAPACITY_KBPS, List.of())),
+            List.of(new Link("link", "near", "far", 100, CAPACITY_KBPS, List.of()).withCapacityKbps(CAPACITY_KBPS)),
             List.of(new Endpoint("source", "near", SOURCE_IP), new Endpoint("sink", "far", DESTINATION_IP)));
     private static final DomainInventory INVENTORY =
             Inventories.split(NETWORK, new Random(1)).domains().get(0);
