@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Locale;
-import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.apache.commons.text.similarity.LongestCommonSubsequence;
 
 /** Finds the field that a misspelt name stands for. */
@@ -20,7 +19,6 @@ public final class FieldNames {
         return Collections.min(
                 candidates,
                 Comparator.comparing((String candidate) -> -new LongestCommonSubsequence().apply(normalized, candidate))
-                        .thenComparing(candidate ->
-                                LevenshteinDistance.getDefaultInstance().apply(normalized, candidate)));
+                        .thenComparing(String::length));
     }
 }
