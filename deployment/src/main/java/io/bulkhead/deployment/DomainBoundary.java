@@ -49,6 +49,19 @@ public record DomainBoundary(
                         .collect(Collectors.toMap(SharedSrlg::getId, SharedSrlg::getNumber)));
     }
 
+    /** Returns the numbers that a running domain has, without its parent. */
+    public static DomainBoundary extract(DomainInventory running) {
+        return new DomainBoundary(
+                running.getId(),
+                "",
+                List.of(),
+                running.getPortsList().stream()
+                        .collect(Collectors.toMap(BoundaryPort::getLinkId, BoundaryPort::getNumber)),
+                running.getEndpointsList().stream().collect(Collectors.toMap(AccessPort::getId, AccessPort::getNumber)),
+                running.getSharedSrlgsList().stream()
+                        .collect(Collectors.toMap(SharedSrlg::getId, SharedSrlg::getNumber)));
+    }
+
     /**
      * Returns this domain's inventory among {@code split}, after checking that the boundary has all its links and
      * endpoints. It may lack some, since either operator may remove one first.

@@ -46,7 +46,7 @@ record AdminHandler(Tier tier, Leadership leadership, Replica replica)
             confirmInventory(
                     term,
                     body -> reply.accept(
-                            body.addAllDrainedIds(tier.getInventoryRules().listDrainedIds(replica.readContents()))));
+                            tier.getInventoryRules().describeState(body, term.inventory(), replica.readContents())));
         } else if (apply.getInventory().equals(term.inventory())) {
             confirmInventory(term, reply);
         } else {

@@ -9,16 +9,20 @@ import io.bulkhead.controller.domain.DomainUsage;
 import io.bulkhead.controller.parent.ParentCleanup;
 import io.bulkhead.controller.parent.ParentUsage;
 import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.deployment.administration.AdminReply;
 import io.bulkhead.deployment.administration.ApplyInventory;
 import io.bulkhead.deployment.inventory.InventoryChange;
 import io.bulkhead.deployment.inventory.InventoryDiff;
+import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.protocol.DrainList;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +40,13 @@ enum InventoryRules {
         @Override
         InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
             return ParentUsage.read(ParentInventory.parseFrom(inventory), store);
+        }
+
+        @Override
+        Map<String, Integer> indexUnlimitedLinks(ByteString inventory) throws InvalidProtocolBufferException {
+            return ParentInventory.parseFrom(inventory).getBoundaryLinksList().stream()
+                    .filter(link -> !link.hasReservableKbps())
+                    .collect(Collectors.toMap(BoundaryLink::getId, BoundaryLink::getNumber));
         }
 
         @Override
@@ -66,6 +77,13 @@ enum InventoryRules {
         @Override
         InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
             return DomainUsage.read(DomainInventory.parseFrom(inventory), store);
+        }
+
+        @Override
+        Map<String, Integer> indexUnlimitedLinks(ByteString inventory) throws InvalidProtocolBufferException {
+            return DomainInventory.parseFrom(inventory).getLinksList().stream()
+                    .filter(link -> !link.hasReservableKbps())
+                    .collect(Collectors.toMap(InteriorLink::getId, InteriorLink::getNumber));
         }
 
         @Override
@@ -110,6 +128,9 @@ enum InventoryRules {
 
     abstract InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException;
 
+    /** Returns the numbers of the links that have no reservable rate, by their IDs. */
+    abstract Map<String, Integer> indexUnlimitedLinks(ByteString inventory) throws InvalidProtocolBufferException;
+
     /** Returns the writes after which {@code store} names no element that {@code inventory} lacks. */
     abstract List<Write> listCleanupWrites(ByteString inventory, StoreContents store)
             throws InvalidProtocolBufferException;
@@ -118,7 +139,21 @@ enum InventoryRules {
 
     abstract ByteString setRevision(ByteString inventory, long revision) throws InvalidProtocolBufferException;
 
-    List<String> listDrainedIds(StoreContents store) {
+    /** Adds the fields that only the reply to GetInventory has. */
+    AdminReply.Builder describeState(AdminReply.Builder reply, ByteString inventory, StoreContents store) {
+        try {
+            Map<String, Integer> links = indexUnlimitedLinks(inventory);
+            if (!links.isEmpty()) {
+                InventoryUsage usage = readUsage(inventory, store);
+                links.forEach((id, number) -> reply.putUnlimitedLinksKbps(id, usage.getReservedKbps(number)));
+            }
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("the running inventory is malformed", e);
+        }
+        return reply.addAllDrainedIds(listDrainedIds(store));
+    }
+
+    private List<String> listDrainedIds(StoreContents store) {
         return store.getTable(drainTable).values().stream()
                 .flatMap(value -> LogBatch.parseValue(DrainList.parser(), value).getDrainsList().stream())
                 .map(drain -> drain.getElement().getId())

@@ -96,7 +96,7 @@ final class ParentMachine implements StateMachine, PeerHandler<AdminRequest, Adm
                 isChange ? InventoryRules.PARENT.findRefusal(inventory, apply, generation::readContents) : null;
         AdminReply.Builder reply = AdminReply.newBuilder().setRequestId(request.getRequestId());
         if (!request.hasApplyInventory()) {
-            reply.addAllDrainedIds(InventoryRules.PARENT.listDrainedIds(generation.readContents()));
+            InventoryRules.PARENT.describeState(reply, inventory, generation.readContents());
         }
         if (refusal != null) {
             connection.send(reply.setRefusal(refusal).build());

@@ -1,18 +1,26 @@
 package io.bulkhead.cli.deployment;
 
+import com.google.common.collect.Iterables;
 import io.bulkhead.deployment.Deployment;
+import io.bulkhead.deployment.DomainBoundary;
 import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.OpenFlowAuthority;
 import io.bulkhead.deployment.administration.NetworkUpdate;
+import io.bulkhead.deployment.inventory.InventoryChange;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.NetworkFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -20,7 +28,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "upgrade",
         description =
-                "Adds the contracts and OpenFlow authorities that a deployment of an earlier release lacks. Its controllers must be running.")
+                "Adds the reservable rates, contracts and OpenFlow authorities that a deployment of an earlier release lacks. Its controllers must be running.")
 public final class UpgradeCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -32,14 +40,15 @@ public final class UpgradeCommand implements Callable<Integer> {
             description = "The output of 'bulkhead init'.")
     private Path directory;
 
+    @Mixin
+    private ReservableChoice choice;
+
     @Override
     public Integer call() throws IOException {
         Deployment deployment = Deployment.open(directory);
         PrintWriter output = spec.commandLine().getOut();
         boolean isExternal = !deployment.hasGroup(Network.PARENT_GROUP);
-        if (!isExternal) {
-            applyContracts(deployment, output);
-        }
+        upgradeInventories(deployment, output);
         for (OpenFlowAuthority authority : OpenFlowAuthority.listAll(deployment)) {
             if (isExternal) {
                 writeOwnContract(deployment, authority.domain(), output);
@@ -52,23 +61,65 @@ public final class UpgradeCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static void applyContracts(Deployment deployment, PrintWriter output) throws IOException {
+    private void upgradeInventories(Deployment deployment, PrintWriter output) throws IOException {
         Network network = NetworkFile.read(deployment.getNetworkFile());
+        Map<String, Long> unlimitedLinksKbps;
         try (NetworkUpdate update = new NetworkUpdate(deployment)) {
-            update.planNetwork(InitCommand.splitNetwork(network), Hierarchy.fromNetwork(network), Set.of());
-            update.getChanges().values().stream()
-                    .flatMap(List::stream)
-                    .filter(change -> !change.detail().equals("contract"))
-                    .findFirst()
-                    .ifPresent(change -> {
-                        throw new IllegalArgumentException(
-                                deployment.getNetworkFile() + " differs from the running network (" + change
-                                        + "); use 'bulkhead network apply' first");
-                    });
+            planUpdate(update, deployment, network);
+            checkChanges(update, deployment);
+            unlimitedLinksKbps = update.getUnlimitedLinksKbps();
+        }
+        network = choice.chooseRates(network, unlimitedLinksKbps, output);
+        if (!unlimitedLinksKbps.isEmpty()) {
+            deployment.writeNetwork(network);
+        }
+        try (NetworkUpdate update = new NetworkUpdate(deployment)) {
+            planUpdate(update, deployment, network);
             update.apply(new PlacementOptions().readHosts(network));
-            update.getChanges().keySet().forEach(group -> output.println("Group " + group + " has its contracts now."));
+            update.getChanges().forEach((group, changes) -> {
+                if (changes.stream().anyMatch(UpgradeCommand::isContractChange)) {
+                    output.println("Group " + group + " has its contracts now.");
+                }
+            });
             NetworkApplyCommand.printMissingContracts(update, deployment, output);
         }
+        network.links().stream()
+                .filter(link -> unlimitedLinksKbps.containsKey(link.id()))
+                .collect(Collectors.groupingBy(
+                        link -> Math.round(100.0 * link.reservableKbps() / link.capacityKbps()),
+                        TreeMap::new,
+                        Collectors.counting()))
+                .forEach((percent, count) -> output.println(
+                        "Flows may now reserve " + percent + "% of the capacity of " + count + " links."));
+    }
+
+    private static void planUpdate(NetworkUpdate update, Deployment deployment, Network network) throws IOException {
+        Inventories split = InitCommand.splitNetwork(network);
+        if (deployment.hasGroup(Network.PARENT_GROUP)) {
+            update.planNetwork(split, Hierarchy.fromNetwork(network), Set.of());
+            return;
+        }
+        for (DomainInventory domain : split.domains()) {
+            if (deployment.hasGroup(domain.getId())) {
+                DomainBoundary boundary = DomainBoundary.extract(update.fetchDomainInventory(domain.getId()));
+                update.planDomain(boundary.selectInventory(split.domains()), boundary);
+            }
+        }
+    }
+
+    private static void checkChanges(NetworkUpdate update, Deployment deployment) {
+        for (InventoryChange change : Iterables.concat(update.getChanges().values())) {
+            boolean isNewLimit = update.getUnlimitedLinksKbps().containsKey(change.id())
+                    && change.detail().matches("reservable_kbps [^,]*");
+            if (!isNewLimit && !isContractChange(change)) {
+                throw new IllegalArgumentException(deployment.getNetworkFile() + " differs from the running network ("
+                        + change + "); use 'bulkhead network apply' first");
+            }
+        }
+    }
+
+    private static boolean isContractChange(InventoryChange change) {
+        return change.detail().equals("contract");
     }
 
     private static void writeOwnContract(Deployment deployment, String domain, PrintWriter output) throws IOException {

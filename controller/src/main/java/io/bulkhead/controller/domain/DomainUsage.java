@@ -12,6 +12,7 @@ import io.bulkhead.model.InteriorLink;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.replication.StoreContents;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
@@ -23,14 +24,15 @@ public final class DomainUsage {
 
     public static InventoryUsage read(DomainInventory inventory, StoreContents store) {
         InventoryUsage usage = new InventoryUsage();
-        LongSet usedLegIds = new LongOpenHashSet();
-        addHops(store, usage, usedLegIds);
-        addIngressLegs(store, usedLegIds);
-        for (long legId : usedLegIds) {
+        Long2LongOpenHashMap ratesByLeg = new Long2LongOpenHashMap();
+        addHops(store, usage, ratesByLeg);
+        addIngressLegs(store, ratesByLeg);
+        for (long legId : ratesByLeg.keySet()) {
             if (store.getTable(DOMAIN_TABLE_LEGS.getNumber()).containsKey(legId)) {
                 StoredLeg leg = StoreTables.readRecord(store, DOMAIN_TABLE_LEGS, legId, StoredLeg.parser());
                 usage.switches().set(leg.getStartSwitch());
                 leg.getLinksList().forEach(directedLink -> usage.links().set(directedLink >> 1));
+                usage.addReservation(leg.getLinksList(), ratesByLeg.get(legId));
                 if (leg.getExitPort() >= 0) {
                     usage.boundaryLinks().set(leg.getExitPort());
                 }
@@ -57,7 +59,7 @@ public final class DomainUsage {
     }
 
     /** A dormant hop belongs to a plan, and carries no flow until an activation gives it a rate. */
-    private static void addHops(StoreContents store, InventoryUsage usage, LongSet usedLegIds) {
+    private static void addHops(StoreContents store, InventoryUsage usage, Long2LongOpenHashMap ratesByLeg) {
         LongSet activatedKeys = new LongOpenHashSet();
         StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS, StoredHopRates.parser())
                 .forEach(rates -> activatedKeys.addAll(rates.getKeysList()));
@@ -65,7 +67,7 @@ public final class DomainUsage {
             Hop hop = StoreTables.readRecord(store, DOMAIN_TABLE_HOPS, key, StoredHop.parser())
                     .getHop();
             if (!hop.getIsDormant() || activatedKeys.contains(key)) {
-                usedLegIds.add(hop.getLegId());
+                ratesByLeg.addTo(hop.getLegId(), hop.getRateKbps());
                 usage.boundaryLinks().set(hop.getEntryPort());
                 if (hop.hasEndpoint()) {
                     usage.endpoints().set(hop.getEndpoint());
@@ -75,21 +77,21 @@ public final class DomainUsage {
     }
 
     /** A silent switch may still send on a retiring path. */
-    private static void addIngressLegs(StoreContents store, LongSet usedLegIds) {
+    private static void addIngressLegs(StoreContents store, Long2LongOpenHashMap ratesByLeg) {
         for (StoredIngress ingress :
                 StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_INGRESSES, StoredIngress.parser())) {
-            ingress.getPathsList().forEach(path -> usedLegIds.add(path.getLegId()));
-            ingress.getRetiringPathsList().forEach(path -> usedLegIds.add(path.getLegId()));
+            ingress.getPathsList().forEach(path -> ratesByLeg.addTo(path.getLegId(), path.getBandwidthKbps()));
+            ingress.getRetiringPathsList().forEach(path -> ratesByLeg.addTo(path.getLegId(), 0));
         }
         for (StoredRemoval removal :
                 StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_REMOVALS, StoredRemoval.parser())) {
-            removal.getRetiringPathsList().forEach(path -> usedLegIds.add(path.getLegId()));
+            removal.getRetiringPathsList().forEach(path -> ratesByLeg.addTo(path.getLegId(), 0));
         }
         for (StoredActivation activation :
                 StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, StoredActivation.parser())) {
             activation.getIngressesList().stream()
                     .flatMap(ingress -> ingress.getPathsList().stream())
-                    .forEach(path -> usedLegIds.add(path.getFirstLegId()));
+                    .forEach(path -> ratesByLeg.addTo(path.getFirstLegId(), 0));
         }
     }
 }

@@ -36,16 +36,27 @@ public final class ParentUsage {
                 addPaths(usage, topology, record.getOfferedPathsList());
                 addPaths(usage, topology, record.getReverse().getPathsList());
                 addPaths(usage, topology, record.getReverse().getOfferedPathsList());
+                addReservations(usage, store, record);
+                addReservations(usage, store, record.getReverse());
             }
         }
         for (ByteString value : store.getTable(LogBatch.INHERITED_ROUTE_TABLE).values()) {
-            addRoute(
-                    usage,
-                    topology,
-                    LogBatch.parseValue(InheritedRouteRecord.parser(), value).getRoute());
+            InheritedRouteRecord inherited = LogBatch.parseValue(InheritedRouteRecord.parser(), value);
+            addRoute(usage, topology, inherited.getRoute());
+            usage.addReservation(inherited.getRoute().getLinksList(), inherited.getRateKbps());
         }
         addActivatedEntries(usage, topology, store);
         return usage;
+    }
+
+    /** The rate of an inherited route includes its paths. */
+    private static void addReservations(InventoryUsage usage, StoreContents store, FlowRecord direction) {
+        for (PathRecord path : direction.getPathsList()) {
+            if (!store.getTable(LogBatch.INHERITED_ROUTE_TABLE)
+                    .containsKey(path.getRoute().getLabel())) {
+                usage.addReservation(path.getRoute().getLinksList(), path.getBandwidthKbps());
+            }
+        }
     }
 
     /** Such a delete waits for its ingress switch, which may never return. The removal of an endpoint completes it. */

@@ -63,6 +63,8 @@ public final class NetworkUpdate implements AutoCloseable {
     /** By group, of those that have answered. */
     private final Map<String, List<String>> drainedIds = new HashMap<>();
 
+    private final Map<String, Long> unlimitedLinksKbps = new HashMap<>();
+
     private final List<DomainInventory> newDomains = new ArrayList<>();
     private final List<String> externalDomains = new ArrayList<>();
     private ParentInventory flat = ParentInventory.getDefaultInstance();
@@ -205,6 +207,7 @@ public final class NetworkUpdate implements AutoCloseable {
     private ByteString fetchInventory(String group, Duration timeout) throws IOException {
         AdminReply reply = getClient(group).fetchInventory(timeout);
         drainedIds.put(group, reply.getDrainedIdsList());
+        reply.getUnlimitedLinksKbpsMap().forEach((id, kbps) -> unlimitedLinksKbps.merge(id, kbps, Math::max));
         return reply.getInventory();
     }
 
@@ -215,6 +218,11 @@ public final class NetworkUpdate implements AutoCloseable {
             remainingTimeout = MIN_FETCH_TIMEOUT;
             return null;
         }
+    }
+
+    /** Returns what flows reserve on each running link that has no reservable rate yet, by its ID. */
+    public Map<String, Long> getUnlimitedLinksKbps() {
+        return Collections.unmodifiableMap(unlimitedLinksKbps);
     }
 
     /** Returns the domains that did not answer, and need no change. */

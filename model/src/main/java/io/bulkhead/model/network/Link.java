@@ -51,6 +51,10 @@ public record Link(
         this(id, a, b, latencyUs, reservableKbps, srlgs, Network.UNASSIGNED, Network.UNASSIGNED);
     }
 
+    public boolean hasDefaultReservableRate() {
+        return reservableKbps == LinkCapacities.computeDefaultReservableKbps(capacityKbps);
+    }
+
     public Link withCapacityKbps(long kbps) {
         return new Link(id, a, b, latencyUs, kbps, reservableKbps, srlgs, portA, portB);
     }

@@ -11,7 +11,11 @@ public final class LinkCapacities {
     private LinkCapacities() {}
 
     public static long computeDefaultReservableKbps(long capacityKbps) {
-        return Math.max(1, capacityKbps * DEFAULT_RESERVABLE_PERCENT / 100);
+        return computeReservableKbps(capacityKbps, DEFAULT_RESERVABLE_PERCENT);
+    }
+
+    public static long computeReservableKbps(long capacityKbps, int percent) {
+        return Math.max(1, capacityKbps * percent / 100);
     }
 
     /** Returns the least capacity of which flows may reserve {@code reservableKbps} by default. */
@@ -35,5 +39,32 @@ public final class LinkCapacities {
     /** As {@link #getToleratedKbps(BoundaryLinkOrBuilder)}. */
     public static long getToleratedKbps(InteriorLinkOrBuilder link) {
         return Math.max(getReservableKbps(link), link.getFormerReservableKbps());
+    }
+
+    /**
+     * Returns whether flows that an earlier limit admitted have taken some of the link's headroom. Other links exceed their limits
+     * only for the duration of a move. A link without a limit needs the default headroom all the same.
+     */
+    public static boolean isOvercommitted(BoundaryLinkOrBuilder link, long reservedKbps) {
+        long limitKbps = link.hasReservableKbps()
+                ? link.getReservableKbps()
+                : computeDefaultReservableKbps(link.getCapacityKbps());
+        return Math.min(reservedKbps, getToleratedKbps(link)) > limitKbps;
+    }
+
+    /** As {@link #isOvercommitted(BoundaryLinkOrBuilder, long)}. */
+    public static boolean isOvercommitted(InteriorLinkOrBuilder link, long reservedKbps) {
+        long limitKbps = link.hasReservableKbps()
+                ? link.getReservableKbps()
+                : computeDefaultReservableKbps(link.getCapacityKbps());
+        return Math.min(reservedKbps, getToleratedKbps(link)) > limitKbps;
+    }
+
+    /** Returns the detail of the alarm for a link that {@link #isOvercommitted}. */
+    public static String describeOvercommitment(boolean hasLimit, long reservableKbps) {
+        return hasLimit
+                ? "is reserved above its reservable " + reservableKbps + " kbit/s, and admits no flow"
+                : "is reserved above " + DEFAULT_RESERVABLE_PERCENT
+                        + "% of its capacity, and has no limit yet; run 'bulkhead upgrade'";
     }
 }

@@ -211,7 +211,7 @@ public final class NetworkFile {
     private static void formatLink(Link link, boolean isWorkload, ObjectNode json) {
         json.put("id", link.id()).put("a", link.a()).put("b", link.b()).put("latency_us", link.latencyUs());
         // An omitted default follows a later edit of the capacity.
-        boolean isDefault = link.reservableKbps() == LinkCapacities.computeDefaultReservableKbps(link.capacityKbps());
+        boolean isDefault = link.hasDefaultReservableRate();
         json.put("capacity_mbps", formatMbps(isDefault && isWorkload ? link.reservableKbps() : link.capacityKbps()));
         if (!isDefault) {
             json.put("reservable_mbps", formatMbps(link.reservableKbps()));
