@@ -118,7 +118,7 @@ public final class DiskStore implements Closeable {
     }
 
     /** Copies the store of a running or stopped replica to the new file {@code backupFile}. */
-    public static void backUp(Path directory, Path backupFile) throws IOException {
+    public static void backUp(Path directory, Path backupFile, String label) throws IOException {
         if (!Files.isDirectory(directory.resolve(SEGMENT_DIRECTORY))) {
             throw new IOException("directory " + directory + " does not belong to a replica");
         }
@@ -135,13 +135,25 @@ public final class DiskStore implements Closeable {
                         "the replica in directory " + directory + " started without data, and has not caught up");
             }
             if (stored != null) {
-                writeAtomically(backupFile, SegmentFile.encode(stored.entries(), stored.state()));
+                writeAtomically(
+                        backupFile,
+                        SegmentFile.encode(
+                                stored.entries(),
+                                stored.state().toBuilder().setBackupLabel(label).build()));
                 return;
             }
         }
         throw new IOException("the store in directory " + directory + " is damaged: it was incomplete in each of "
                 + MAX_BACKUP_ATTEMPTS
                 + " attempts to read it. Back up another replica, and restart this one so that its peers repair it");
+    }
+
+    /** Returns the label that {@link #backUp} stored, or the empty string. */
+    public static String readBackupLabel(Path backupFile) throws IOException {
+        List<DiskRecord> records = SegmentFile.read(backupFile).records();
+        return records.isEmpty()
+                ? ""
+                : records.get(records.size() - 1).getState().getBackupLabel();
     }
 
     /** Creates {@code directory}, which must be absent or empty, from a backup. Every replica needs the same backup. */

@@ -148,7 +148,7 @@ class DiskStoreTest {
     void restoredBackupHasTheStoreAndAHigherGeneration() throws IOException {
         writeEntries(20, 100_000);
         Path backup = root.resolve("backup");
-        DiskStore.backUp(directory, backup);
+        DiskStore.backUp(directory, backup, "");
         assertThatThrownBy(() -> DiskStore.restore(backup, directory)).hasMessageContaining("is not empty");
 
         directory = root.resolve("restored");
@@ -169,11 +169,11 @@ class DiskStoreTest {
         changeByte(listSegments().get(0), 3_000);
         Path backup = root.resolve("backup");
 
-        assertThatThrownBy(() -> DiskStore.backUp(directory, backup)).hasMessageContaining("is damaged");
+        assertThatThrownBy(() -> DiskStore.backUp(directory, backup, "")).hasMessageContaining("is damaged");
         assertThat(backup).doesNotExist();
 
         writeEntries(1, 1_000);
-        DiskStore.backUp(directory, backup);
+        DiskStore.backUp(directory, backup, "");
         assertThat(backup).exists();
     }
 
@@ -181,7 +181,7 @@ class DiskStoreTest {
     void secondRestoreOfOneBackupExceedsTheGenerationsOfTheFirst() throws Exception {
         writeEntries(1, 10);
         Path backup = root.resolve("backup");
-        DiskStore.backUp(directory, backup);
+        DiskStore.backUp(directory, backup, "");
         directory = root.resolve("first");
         DiskStore.restore(backup, directory);
         long firstGeneration = readContents().state().getGeneration();

@@ -28,12 +28,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands against scripted responses, for the interleavings that a real gateway cannot be made to repeat. */
 final class ScriptedGatewayTest {
     private static final String PUT =
             "flow put f1 --source a --destination b --protocol udp --port 1 --bandwidth-kbps 1 --max-latency-us 1";
+    private static final String EXPORT =
+            "{'flows': [{'id': 'f1', 'source': 'a', 'destination': 'b', 'protocol': 'udp', 'port': 1, 'bandwidth_kbps': 1, 'max_latency_us': 1}]}";
     private static final String ACCEPTED = "{'results': [{'id': 'f1', 'status': 202, 'revision': 7}]}";
     private static final String CONFLICT =
             "{'results': [{'id': 'f1', 'status': 412, 'problem': {'status': 412, 'detail': 'at revision 3'}}]}";
@@ -42,6 +43,7 @@ final class ScriptedGatewayTest {
     private final Map<String, List<String>> responses = new ConcurrentHashMap<>();
 
     private final List<String> requests = new CopyOnWriteArrayList<>();
+    private final List<String> conditions = new CopyOnWriteArrayList<>();
     private HttpsServer server;
 
     @TempDir
@@ -60,6 +62,7 @@ final class ScriptedGatewayTest {
         server.createContext("/", exchange -> {
             requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI() + " "
                     + new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            conditions.addAll(exchange.getRequestHeaders().getOrDefault("If-Match", List.of()));
             List<String> script = responses.get(exchange.getRequestURI().getPath());
             String body = script == null ? "{}" : script.size() > 1 ? script.remove(0) : script.get(0);
             exchange.sendResponseHeaders(script == null ? 404 : 200, 0);
@@ -82,30 +85,31 @@ final class ScriptedGatewayTest {
         server.stop(0);
     }
 
+    /** Pages would lack a flow that is renamed between two of them. */
     @Test
-    void exportOmitsFlowWhoseDeleteIsPending() {
-        setResponses("/v1/flows", createPage(createFlow("kept", "pending", 0), createDeletingFlow("retired")));
+    void exportTakesOneResponse() {
+        setResponses("/v1/flows:export", EXPORT);
 
-        assertThat(runCommand("flow export").output()).contains("kept").doesNotContain("retired");
+        assertThat(runCommand("flow export --source a").output()).containsPattern("(?m)^f1,");
+        assertThat(requests).containsExactly("GET /v1/flows:export?source=a ");
     }
 
-    /** Between the two pages, flow {@code z} is deleted, and put again as {@code a}. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void exportHasAFlowThatIsRenamedBetweenItsPages() {
-        String kept = createFlow("m", "installed", 0);
+    void releaseNamesTheEvidenceThatItPrints() {
         setResponses(
-                "/v1/flows",
-                "{'flows': [" + kept + "], 'next_cursor': 'm', 'sequence': 1}",
-                "{'flows': [], 'sequence': 3}",
-                "{'flows': [" + createFlow("a", "pending", 0) + "," + kept + "], 'sequence': 3}");
+                "/v1/domains", "{'domains': [{'id': 'west', 'revision': 7, 'evidence': [{'kind': 'false_costs'}]}]}");
+        setResponses("/v1/domains/west/quarantine", "{}");
 
-        assertThat(runCommand("flow export").output()).containsPattern("(?m)^[az],");
+        assertThat(runCommand("domain release west").output()).contains("false_costs");
+        runCommand("domain release west --if-revision 5");
+
+        assertThat(conditions).containsExactly("\"7\"", "\"5\"");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"flow export", "flow list --json", "flow list", "flow --help"})
     void failsIfOutputCannotBeWritten(String command) throws IOException {
+        setResponses("/v1/flows:export", EXPORT);
         setResponses("/v1/flows", createPage(createFlow("f1", "installed", 0)));
 
         Result result = runWithBrokenOutput(command);
@@ -286,6 +290,7 @@ final class ScriptedGatewayTest {
     }
 
     private Result runWithBrokenOutput(String command) throws IOException {
+        setResponses("/v1/flows:export", EXPORT);
         Writer output = Writer.nullWriter();
         output.close();
         StringWriter errors = new StringWriter();

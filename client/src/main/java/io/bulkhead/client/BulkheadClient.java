@@ -36,6 +36,8 @@ public final class BulkheadClient implements AutoCloseable {
 
     private record BatchResponse(List<ChangeResult> results) {}
 
+    private record Export(List<FlowSpec> flows) {}
+
     private final Gateways gateways;
 
     /** With a {@code retryTimeout} of zero, each call tries each gateway once. */
@@ -127,6 +129,13 @@ public final class BulkheadClient implements AutoCloseable {
         return flows;
     }
 
+    /** Returns the specifications of the flows that match {@code query} at one moment, without pending deletes. */
+    public List<FlowSpec> exportFlows(FlowQuery query) throws IOException {
+        return ApiJson.MAPPER
+                .readValue(getBody("/v1/flows:export", query.parameters()), Export.class)
+                .flows();
+    }
+
     /** Follows the events after {@code afterSequence}. From 0, the latest event of every flow comes first. */
     public EventStream openEventStream(long afterSequence, FlowEventListener listener) {
         return new EventStream(gateways, afterSequence, listener);
@@ -143,6 +152,18 @@ public final class BulkheadClient implements AutoCloseable {
     /** Lifts a domain's quarantine, and clears its suspicion and evidence. */
     public void releaseDomain(String domain) throws IOException {
         sendChange("DELETE", getQuarantinePath(domain), null);
+    }
+
+    /** As {@link #releaseDomain(String)}, but gets 412 unless the domain's status still has {@code revision}. */
+    public void releaseDomain(String domain, long revision) throws IOException {
+        String idempotencyKey = UUID.randomUUID().toString();
+        gateways.sendRequest(
+                getQuarantinePath(domain),
+                Map.of(),
+                Gateways.RESPONSE_TIMEOUT,
+                request -> request.delete()
+                        .header("Idempotency-Key", idempotencyKey)
+                        .header("If-Match", "\"" + revision + "\""));
     }
 
     /** Reads any resource, such as {@code /v1/domains}. */

@@ -7,6 +7,7 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import okhttp3.Call;
 import okhttp3.OkHttpClient;
 import okhttp3.Response;
@@ -30,12 +31,13 @@ public final class EventStream implements AutoCloseable {
     private volatile boolean closed;
     private long lastSequence;
 
-    /** The sequence at which the latest copy of all flows began, or 0. */
-    private long copySequence;
+    /** Whether the listener may have flows, which a reset would discard. */
+    private boolean hasState;
 
     EventStream(Gateways gateways, long afterSequence, FlowEventListener listener) {
         this.gateways = gateways;
         this.lastSequence = afterSequence;
+        this.hasState = afterSequence != 0;
         this.listener = listener;
         thread.setDaemon(true);
         thread.start();
@@ -68,10 +70,7 @@ public final class EventStream implements AutoCloseable {
     }
 
     private void readEvents(OkHttpClient client, int index) throws IOException {
-        Map<String, String> query = lastSequence > 0 && lastSequence < copySequence
-                ? Map.of("copy_sequence", Long.toString(copySequence))
-                : Map.of();
-        Call call = client.newCall(gateways.createRequest(index, "/v1/events", query)
+        Call call = client.newCall(gateways.createRequest(index, "/v1/events", Map.of())
                 .header("Accept", "text/event-stream")
                 .header("Last-Event-ID", Long.toString(lastSequence))
                 .build());
@@ -86,7 +85,7 @@ public final class EventStream implements AutoCloseable {
             EventSources.processResponse(response, new EventSourceListener() {
                 @Override
                 public void onEvent(EventSource source, @Nullable String id, @Nullable String type, String data) {
-                    dispatchEvent(type, data);
+                    dispatchEvent(id, type, data);
                 }
 
                 /** A broken connection is resumed. A failure to parse or handle an event would only recur. */
@@ -101,19 +100,15 @@ public final class EventStream implements AutoCloseable {
         }
     }
 
-    private void dispatchEvent(@Nullable String type, String data) {
-        if ("reset".equals(type)) {
-            lastSequence = 0;
+    private void dispatchEvent(@Nullable String id, @Nullable String type, String data) {
+        lastSequence = Long.parseLong(Objects.requireNonNull(id, "an event has no ID"));
+        if ("reset".equals(type) && hasState) {
+            hasState = false;
             listener.onReset();
         } else if ("flow".equals(type)) {
+            hasState = true;
             try {
-                FlowEvent event = EVENT_READER.readValue(data);
-                if (lastSequence == 0) {
-                    copySequence =
-                            EVENT_READER.readTree(data).path("copy_sequence").asLong();
-                }
-                lastSequence = event.sequence();
-                listener.onEvent(event);
+                listener.onEvent(EVENT_READER.readValue(data));
             } catch (JsonProcessingException e) {
                 throw new UncheckedIOException(e);
             }

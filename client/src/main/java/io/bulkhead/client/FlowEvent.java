@@ -4,7 +4,7 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
 import org.jspecify.annotations.Nullable;
 
-/** A flow's state after a change. {@code sequence} is the event ID, the same on every gateway. */
+/** A flow's state after a change. {@code sequence} is the same on every gateway. */
 public record FlowEvent(
         long sequence,
         String id,

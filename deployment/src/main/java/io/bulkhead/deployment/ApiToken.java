@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.HexFormat;
 
@@ -11,11 +12,19 @@ import java.util.HexFormat;
  * What a gateway knows of a bearer token.
  *
  * @param sha256 the result of {@link #hashSecret}
+ * @param createdAtMs a later restore of the parent may suspend it
+ * @param expiresAtMs 0, as in the files of releases before 0.5.0, means never
  */
-public record ApiToken(String name, String role, String sha256) {
+public record ApiToken(String name, String role, String sha256, long createdAtMs, long expiresAtMs) {
+    public static final Duration DEFAULT_LIFETIME = Duration.ofDays(90);
     public static final String ADMIN_ROLE = "admin";
 
     private static final SecureRandom RANDOM = new SecureRandom();
+
+    public static ApiToken createAdminToken(String name, String secret, Duration lifetime) {
+        long nowMs = System.currentTimeMillis();
+        return new ApiToken(name, ADMIN_ROLE, hashSecret(secret), nowMs, nowMs + lifetime.toMillis());
+    }
 
     public static String generateSecret() {
         byte[] bytes = new byte[32];

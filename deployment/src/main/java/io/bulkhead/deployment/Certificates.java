@@ -13,13 +13,18 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.PublicKey;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Rotation, revocation and signing in one deployment. A running process reloads its files within 2 s. */
@@ -96,6 +101,7 @@ public record Certificates(Deployment deployment) {
 
     /**
      * Signs the requests of an external domain, all or none. The output has the layout of that domain's deployment.
+     * A key is signed once, since a second certificate would supersede the installed one: a repeat gets the first again.
      *
      * @return the identities that were signed
      */
@@ -103,7 +109,12 @@ public record Certificates(Deployment deployment) {
         if (!Files.exists(deployment.getBoundaryFile(domain))) {
             throw new IOException(domain + " is not an external domain of " + deployment.root());
         }
-        List<SigningRequests.Request> requests = new ArrayList<>();
+        CertificateAuthority authority = deployment.openAuthority();
+        Map<PublicKey, X509Certificate> issuedByKey = new HashMap<>();
+        authority.listIssued().stream()
+                .sorted(Comparator.comparing(X509Certificate::getSerialNumber))
+                .forEach(issued -> issuedByKey.put(issued.getPublicKey(), issued));
+        Set<SigningRequests.Request> requests = new LinkedHashSet<>();
         for (Path file : requestFiles) {
             if (file.toString().endsWith(Deployment.CONTRACT_SUFFIX)) {
                 continue;
@@ -112,14 +123,27 @@ public record Certificates(Deployment deployment) {
             if (!listIdentities(domain).contains(request.identity())) {
                 throw new IOException(file + " requests " + request.identity() + ", which is no process of " + domain);
             }
+            X509Certificate issued = issuedByKey.get(request.publicKey());
+            if (issued != null
+                    && (!getIdentity(issued).equals(request.identity())
+                            || authority.isRevoked(issued)
+                            || issued.getNotAfter().toInstant().isBefore(Instant.now()))) {
+                throw new IOException(
+                        file
+                                + " has a key whose certificate is revoked, has expired or names another process; the domain must run 'certificate rotate' for a new one");
+            }
             requests.add(request);
         }
-        CertificateAuthority authority = deployment.openAuthority();
         for (SigningRequests.Request request : requests) {
             ProcessDirectory output = new Deployment(outputDirectory)
                     .getProcess(request.identity().name());
-            authority.issueCertificate(
-                    request.identity(), request.publicKey(), List.of(), output.getCredentialsDirectory());
+            X509Certificate issued = issuedByKey.get(request.publicKey());
+            if (issued == null) {
+                authority.issueCertificate(
+                        request.identity(), request.publicKey(), List.of(), output.getCredentialsDirectory());
+            } else {
+                authority.copyIssued(issued, output.getCredentialsDirectory());
+            }
         }
         return requests.stream().map(SigningRequests.Request::identity).toList();
     }
@@ -188,7 +212,7 @@ public record Certificates(Deployment deployment) {
         return processes;
     }
 
-    /** A second certificate for an answered request would supersede the installed one. */
+    /** The utility signs all requests or none, and refuses one whose certificate it has revoked since. */
     private void deleteAnsweredRequests() throws IOException {
         for (String process : deployment.listProcessNames()) {
             if (!Files.exists(getDirectory(process).resolve(PemFiles.NEXT_KEY))) {

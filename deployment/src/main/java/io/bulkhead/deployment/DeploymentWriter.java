@@ -64,7 +64,7 @@ final class DeploymentWriter {
         }
         planGroup(PARENT_GROUP, PARENT_SERVICES, inventory, new Parent(PARENT_GROUP, caller -> List.of()), false);
         String secret = ApiToken.generateSecret();
-        List<ApiToken> tokens = List.of(new ApiToken("admin", ApiToken.ADMIN_ROLE, ApiToken.hashSecret(secret)));
+        List<ApiToken> tokens = List.of(ApiToken.createAdminToken("admin", secret, ApiToken.DEFAULT_LIFETIME));
         List<String> urls = new ArrayList<>();
         for (int number = 1; number <= gatewayCount; number++) {
             String name = ProcessNames.getGatewayName(number);

@@ -19,4 +19,8 @@ public record GatewayConfig(
         all.putAll(added);
         return new GatewayConfig(name, listen, parents, all, tokens);
     }
+
+    public GatewayConfig withTokens(List<ApiToken> newTokens) {
+        return new GatewayConfig(name, listen, parents, domains, newTokens);
+    }
 }

@@ -332,7 +332,11 @@ final class DeploymentTest {
         assertThat(certificates.install(signed)).containsExactly("controller-north-1");
 
         assertThatThrownBy(() -> certificates.install(signed)).hasMessageContaining("answers no outstanding");
-        new Certificates(utility).sign("north", requests, signed);
+        utility.openAuthority()
+                .issueCredentials(
+                        certificates.readIdentity("controller-north-1"),
+                        List.of(),
+                        new Deployment(signed).getProcess("controller-north-1").getCredentialsDirectory());
         assertThatThrownBy(() -> certificates.install(signed))
                 .hasMessageContaining("controller-north-1 has no outstanding");
     }

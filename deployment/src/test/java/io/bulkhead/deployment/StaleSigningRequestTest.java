@@ -1,7 +1,7 @@
 package io.bulkhead.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.transport.Identity;
@@ -10,11 +10,9 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class StaleSigningRequestTest {
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void signingAnAnsweredRequestAgainSupersedesNoInstalledCertificate(@TempDir Path root) throws IOException {
         Inventories split = TestNetworks.split(root, TestNetworks.TWO_DOMAINS);
         Deployment utility = Deployment.create(
@@ -35,9 +33,13 @@ final class StaleSigningRequestTest {
             throw new IllegalStateException("the first signing superseded a certificate");
         }
 
-        // Rejecting the request with an IOException would also be correct.
-        var unused = catchIOException(() -> certificates.sign("north", requestFiles, root.resolve("signed-again")));
+        certificates.sign("north", requestFiles, root.resolve("signed-again"));
 
         assertThat(certificates.revokeSuperseded()).map(Identity::name).isEmpty();
+        assertThat(new Certificates(new Deployment(root.resolve("signed-again"))).readCertificate("controller-north-1"))
+                .isEqualTo(new Certificates(north).readCertificate("controller-north-1"));
+        certificates.revoke("controller-north-1");
+        assertThatThrownBy(() -> certificates.sign("north", requestFiles, root.resolve("signed-again")))
+                .hasMessageContaining("is revoked");
     }
 }

@@ -97,6 +97,7 @@ final class ApiServer extends VerticleBase {
                 .setIdleTimeout(IDLE_TIMEOUT_SECONDS);
         return vertx.createHttpServer(options)
                 .exceptionHandler(failure -> LOG.debug("A client connection failed", failure))
+                .invalidRequestHandler(ApiRouter::rejectInvalidRequest)
                 .requestHandler(router)
                 .listen(config.listen().port(), config.listen().host())
                 .andThen(server -> port = server.succeeded() ? server.result().actualPort() : 0);

@@ -105,6 +105,28 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/FlowPage"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/flows:export:
+    get:
+      operationId: exportFlows
+      tags: [flows]
+      x-role: viewer
+      summary: Get the specifications of all flows at one moment, without those whose delete is pending
+      parameters:
+        - {name: state, in: query, schema: {$ref: "#/components/schemas/FlowState"}}
+        - {name: reason, in: query, schema: {type: string}, description: A refusal reason.}
+        - {name: source, in: query, schema: {type: string}}
+        - {name: destination, in: query, schema: {type: string}}
+        - {name: domain, in: query, schema: {type: string}, description: "Flows that start in, end in or cross it."}
+        - {name: link, in: query, schema: {type: string}, description: Flows with a path over this boundary link.}
+        - {name: search, in: query, schema: {type: string}, description: "Part of the ID, source or destination."}
+        - $ref: "#/components/parameters/IncludeDeleted"
+        - {name: health, in: query, schema: {$ref: "#/components/schemas/FlowHealth"}}
+      responses:
+        "200":
+          description: The specifications, in order of ID.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FlowExport"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/flows:batch:
     post:
       operationId: submitBatch
@@ -144,17 +166,15 @@ paths:
       summary: Follow flow changes as Server-Sent Events
       description: >-
         The data of a `flow` event is a FlowEvent. A client that is behind gets only the latest event of each flow.
-        A `reset` event means that the stream could not resume; the latest event of every flow follows.
+        A `reset` event begins a copy: the latest event of every flow follows, with ID 0 until the last.
+        A stream that starts now begins with a `position` event, which has only an ID. The response does not end,
+        so read it with an event source library instead of a generated client.
       parameters:
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: Overrides `after`.}
         - name: after
           in: query
           schema: {type: integer, format: int64, minimum: 0}
           description: Starts after this event, instead of now. 0 starts with the latest event of every flow.
-        - name: copy_sequence
-          in: query
-          schema: {type: integer, format: int64, minimum: 0}
-          description: The `copy_sequence` of the last event received, if it had one. Without it, an interrupted copy can get `reset`.
       responses:
         "200":
           description: The stream.
@@ -379,6 +399,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IfMatch"
       responses:
         "200": {$ref: "#/components/responses/Quarantine"}
         default: {$ref: "#/components/responses/Problem"}
@@ -458,6 +479,19 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "204": {description: The token is revoked.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tokens/{name}/suspension:
+    delete:
+      operationId: resumeToken
+      tags: [access]
+      x-role: admin
+      summary: Reinstate a token that a restore has suspended
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "204": {description: The token is not suspended.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/audit:
@@ -544,7 +578,7 @@ components:
       name: If-Match
       in: header
       schema: {type: string}
-      description: Applies the change only if this is the flow's revision; otherwise 412.
+      description: Applies the change only if this is the revision of the flow or domain; otherwise 412.
     IfNoneMatch:
       name: If-None-Match
       in: header
@@ -678,11 +712,18 @@ components:
         next_cursor: {type: string, nullable: true}
         sequence: {type: integer, format: int64, description: The ID of the last event that the page reflects.}
 
+    FlowExport:
+      type: object
+      required: [flows, sequence]
+      properties:
+        flows: {type: array, items: {$ref: "#/components/schemas/FlowSpec"}}
+        sequence: {type: integer, format: int64, description: The ID of the last event that the export reflects.}
+
     FlowEvent:
       type: object
       required: [sequence, id, revision, state, forwarding, health, cause]
       properties:
-        sequence: {type: integer, format: int64, description: The event ID. It is the same on every gateway.}
+        sequence: {type: integer, format: int64, description: "The position of the change, which is the same on every gateway. Resume with the event's ID."}
         id: {type: string}
         revision: {type: integer, format: int64}
         state: {$ref: "#/components/schemas/FlowState"}
@@ -691,7 +732,6 @@ components:
         health: {$ref: "#/components/schemas/FlowHealth"}
         health_cause: {$ref: "#/components/schemas/HealthCause"}
         cause: {$ref: "#/components/schemas/ChangeCause"}
-        copy_sequence: {type: integer, format: int64, description: "During a copy of all flows, the sequence at which the copy began."}
 
     FlowHistory:
       type: object
@@ -810,6 +850,7 @@ components:
         state: {type: string, enum: [healthy, suspect, quarantined, unreachable]}
         drained: {type: boolean, description: The domain itself has a drain.}
         evidence: {type: array, items: {$ref: "#/components/schemas/Evidence"}}
+        revision: {type: integer, format: int64, description: "Identifies the quarantine and the evidence, for `If-Match` on a release. It has no order."}
 
     Evidence:
       type: object
@@ -914,7 +955,7 @@ components:
       properties:
         name: {type: string}
         role: {$ref: "#/components/schemas/Role"}
-        state: {type: string, enum: [active, expired, revoked]}
+        state: {type: string, enum: [active, expired, suspended, revoked]}
         created_at_ms: {type: integer, format: int64, nullable: true}
         expires_at_ms: {type: integer, format: int64, nullable: true}
         secret: {type: string, description: Only in the response that creates the token.}
@@ -997,9 +1038,9 @@ components:
 
     ReoptimizationRequest:
       type: object
-      description: Has either `flows` or `all`.
+      description: Has either some `flows` or `all`.
       properties:
-        flows: {type: array, minItems: 1, maxItems: 5000, items: {type: string}}
+        flows: {type: array, maxItems: 5000, items: {type: string}}
         all: {type: boolean, description: Every flow that is not pinned.}
 
     Reoptimization:

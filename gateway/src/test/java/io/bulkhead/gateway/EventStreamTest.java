@@ -85,16 +85,25 @@ class EventStreamTest extends GatewayTestBase {
 
     /** The events take 10 MB, which exceeds the socket buffers. */
     @Test
-    void resumesFirstCopyOnAnotherGatewayAfterPurgeOfEarlierDelete() throws Exception {
+    void restartsInterruptedCopyOnAnotherGateway() throws Exception {
         cluster.startGateway(Clock.systemUTC(), TIMEOUT);
         List<String> ids = cluster.putFlows(50_001);
         BulkheadClient client = cluster.createClient();
         client.deleteFlow(ids.get(0));
         cluster.parent.purgeDeletedFlows();
         CompletableFuture<Void> release = new CompletableFuture<>();
-        streams.add(client.openEventStream(0, event -> {
-            events.add(event);
-            release.join();
+        streams.add(client.openEventStream(0, new FlowEventListener() {
+            @Override
+            public void onEvent(FlowEvent event) {
+                events.add(event);
+                release.join();
+            }
+
+            @Override
+            public void onReset() {
+                events.clear();
+                resetCount.incrementAndGet();
+            }
         }));
         try {
             events.take();
@@ -103,7 +112,8 @@ class EventStreamTest extends GatewayTestBase {
             release.complete(null);
         }
 
-        for (String id : ids.subList(2, ids.size())) {
+        await().atMost(TIMEOUT).until(() -> resetCount.get() == 1);
+        for (String id : ids.subList(1, ids.size())) {
             assertThat(events.take().id()).isEqualTo(id);
         }
     }

@@ -3,13 +3,14 @@ package io.bulkhead.gateway;
 import io.bulkhead.controller.DrainSet;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.access.AccessServices;
+import io.bulkhead.controller.parent.api.ReleaseCondition;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.RefusalReason;
-import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.DrainRevisions;
 import io.bulkhead.protocol.FlowChange;
@@ -19,7 +20,6 @@ import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Leadership;
 import io.bulkhead.protocol.LinkStatus;
-import io.bulkhead.protocol.OperationCommand;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
 import io.bulkhead.protocol.Outcome;
@@ -109,10 +109,6 @@ final class FakeParent implements Environment, LeaderLog {
         }
     }
 
-    synchronized void addChildRevocations(List<Long> fingerprints) {
-        access.addChildRevocations(0, fingerprints);
-    }
-
     synchronized void setFeeding(boolean value) {
         isFeeding = value;
         sendFeed();
@@ -189,16 +185,6 @@ final class FakeParent implements Environment, LeaderLog {
         sendFeed();
     }
 
-    /** Stores an acceptance without content for {@code caller}. */
-    synchronized void storeEmptyReply(Caller.Builder caller) {
-        access.executeRequest(
-                GatewayMessage.newBuilder()
-                        .setCommand(OperationCommand.getDefaultInstance())
-                        .setCaller(caller)
-                        .build(),
-                unused -> LeaderMessage.getDefaultInstance());
-    }
-
     private LeaderMessage executeRoutingRequest(GatewayMessage message) {
         LeaderMessage.Builder reply = LeaderMessage.newBuilder();
         switch (message.getBodyCase()) {
@@ -259,8 +245,12 @@ final class FakeParent implements Environment, LeaderLog {
     private Outcome setQuarantine(SetQuarantine request) {
         for (int index = 0; index < inventory.getDomainsCount(); index++) {
             if (inventory.getDomains(index).getId().equals(request.getDomain())) {
-                overview.getDomainsBuilder(index)
-                        .setState(request.getQuarantined() ? TrustState.QUARANTINED : TrustState.HEALTHY);
+                DomainStatus.Builder status = overview.getDomainsBuilder(index);
+                if (request.hasExpectedRevision()) {
+                    return ReleaseCondition.applyIfMet(
+                            request, status.build(), release -> status.setState(TrustState.HEALTHY));
+                }
+                status.setState(request.getQuarantined() ? TrustState.QUARANTINED : TrustState.HEALTHY);
                 return Outcome.getDefaultInstance();
             }
         }

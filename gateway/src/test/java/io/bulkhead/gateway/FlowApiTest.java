@@ -15,6 +15,7 @@ import io.bulkhead.client.FlowPage;
 import io.bulkhead.client.FlowQuery;
 import io.bulkhead.client.Status;
 import io.bulkhead.gateway.TestCluster.Response;
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import java.time.Duration;
 import java.util.List;
@@ -83,7 +84,9 @@ class FlowApiTest extends GatewayTestBase {
 
         cluster.send("DELETE", "/v1/tokens/alice", "");
 
-        assertThat(stream.get().raw().body()).contains("\nid: 1\n\n").doesNotContain("data:");
+        assertThat(stream.get().raw().body())
+                .contains("\nid: 1\nevent: position\ndata: {}\n\n")
+                .doesNotContain("data:");
     }
 
     @Test
@@ -256,5 +259,15 @@ class FlowApiTest extends GatewayTestBase {
                 .contains("bulkhead_gateway_flows{state=\"pending\"} 2.0")
                 .contains(
                         "bulkhead_gateway_request_duration_seconds_count{operation=\"submitBatch\",status=\"200\"} 1");
+    }
+
+    @Test
+    void exportsEveryFlowButPendingDeletesInOneResponse() throws Exception {
+        List<String> ids = cluster.putFlows(10_002);
+        cluster.parent.updateFlows(ids.subList(0, 1), flow -> flow.setDeleteRequested(true));
+
+        assertThat(cluster.createClient().exportFlows(FlowQuery.ALL))
+                .extracting(FlowSpec::getId)
+                .isEqualTo(ids.subList(1, ids.size()));
     }
 }

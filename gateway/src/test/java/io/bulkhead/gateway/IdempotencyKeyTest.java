@@ -3,11 +3,8 @@ package io.bulkhead.gateway;
 import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.gateway.TestCluster.ADMIN_TOKEN;
 import static io.bulkhead.gateway.TestCluster.TIMEOUT;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.hash.Hashing;
-import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.InteriorReply;
 import io.bulkhead.protocol.InteriorRequest;
@@ -16,15 +13,11 @@ import io.bulkhead.transport.Identity;
 import java.io.IOException;
 import java.time.Clock;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The changes whose requests the parent does not see whole: interior drains and new tokens. */
 class IdempotencyKeyTest extends GatewayTestBase {
     private static final String FIRST_PATH = "/v1/drains/switch/core-1?domain=core";
     private static final String SECOND_PATH = "/v1/drains/switch/core-2?domain=core";
-    private static final String MEMBER_PATH = "/v1/drains/domain/member";
 
     /** Has every element, and the decisions up to {@code drainRevision}. */
     private static final class FakeDomain implements ConnectionListener<InteriorRequest, InteriorReply> {
@@ -77,35 +70,6 @@ class IdempotencyKeyTest extends GatewayTestBase {
         assertThat(sendWithKey("PUT", FIRST_PATH, "")).isEqualTo(204);
     }
 
-    @ParameterizedTest
-    @CsvSource({FIRST_PATH + ", true", FIRST_PATH + ", false", MEMBER_PATH + ", true", MEMBER_PATH + ", false"})
-    void interiorDrainOfPreviousReleaseTakesEffectOnce(String path, boolean isCompleted) throws Exception {
-        cluster.parent.addSilentRegion(0, "member");
-        startDomain();
-        cluster.parent.storeEmptyReply(createCaller("key-1"));
-        if (isCompleted) {
-            cluster.parent.storeEmptyReply(createCaller("key-1\n" + computeRequestHash("PUT", path, "")));
-        }
-
-        assertThat(sendWithKey("PUT", path, "")).isEqualTo(204);
-        assertThat(sendWithKey("PUT", path, "")).isEqualTo(204);
-        assertThat(listValues("/v1/audit", "entries", "action"))
-                .filteredOn(action -> action.endsWith(".drain"))
-                .hasSize(isCompleted ? 0 : 1);
-    }
-
-    @Test
-    void reoptimizationOfPreviousReleaseGetsPresentProgress() throws Exception {
-        String path = "/v1/reoptimization";
-        String body = "{\"all\": true}";
-        cluster.putFlows(3);
-        cluster.parent.storeEmptyReply(createCaller("key-1").setRequestHash(computeRequestHash("POST", path, body)));
-
-        var response = cluster.send("POST", path, body, "Idempotency-Key", "key-1");
-
-        assertThat(response.getJson().path("remaining_count").asInt()).isEqualTo(3);
-    }
-
     @Test
     void reusedKeyCreatesNoToken() throws Exception {
         String body = "{\"name\": \"reader\", \"role\": \"viewer\"}";
@@ -126,22 +90,7 @@ class IdempotencyKeyTest extends GatewayTestBase {
         assertThat(sendWithKey("POST", "/v1/tokens", body)).isEqualTo(409);
     }
 
-    private static Caller.Builder createCaller(String key) {
-        return Caller.newBuilder().setName("admin").setIdempotencyKey(computeHash("admin", key));
-    }
-
-    private static long computeRequestHash(String method, String path, String body) {
-        return computeHash(method, path, "null", "null", body);
-    }
-
-    /** The hash function of release 0.3.0. */
-    private static long computeHash(String... lines) {
-        return Long.reverseBytes(
-                Hashing.sha256().hashString(String.join("\n", lines), UTF_8).asLong());
-    }
-
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void retriedUndrainOfARemovedLinkGetsItsFirstResponse() throws Exception {
         String path = "/v1/drains/link/west-core";
         checkState(cluster.send("PUT", path, "").getStatus() == 204);

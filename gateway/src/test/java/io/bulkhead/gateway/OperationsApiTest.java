@@ -45,4 +45,32 @@ class OperationsApiTest extends GatewayTestBase {
 
         assertThat(listValues("/v1/audit", "entries", "action")).isEmpty();
     }
+
+    @Test
+    void reoptimizesAllFlowsDespiteAnEmptyArray() throws Exception {
+        assertThat(cluster.send("POST", "/v1/reoptimization", "{\"all\": true, \"flows\": []}")
+                        .getStatus())
+                .isEqualTo(202);
+        assertThat(cluster.send("POST", "/v1/reoptimization", "{\"flows\": []}").getStatus())
+                .isEqualTo(400);
+    }
+
+    @Test
+    void releasesADomainOnlyAtItsRevision() throws Exception {
+        String path = "/v1/domains/core/quarantine";
+        String staleRevision = listValues("/v1/domains", "domains", "revision").get(1);
+        cluster.send("PUT", path, "");
+
+        assertThat(cluster.send("DELETE", path, "", "If-Match", staleRevision).getStatus())
+                .isEqualTo(412);
+        assertThat(cluster.send("DELETE", path, "", "If-None-Match", "*").getStatus())
+                .isEqualTo(400);
+        cluster.createClient()
+                .releaseDomain(
+                        "core",
+                        Long.parseLong(
+                                listValues("/v1/domains", "domains", "revision").get(1)));
+
+        assertThat(listValues("/v1/domains", "domains", "state")).containsOnly("healthy");
+    }
 }

@@ -12,8 +12,10 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -53,23 +55,44 @@ class ReadOverloadTest extends GatewayTestBase {
         assertThat(pendingCount).isLessThan(8_000);
     }
 
+    /** Any other ID would let a copy resume on a parent with old disks, where an unsent flow may precede that ID. */
     @Test
-    void resetsResumedFirstCopyAfterPurgeOfLaterDelete() throws Exception {
-        List<String> ids = cluster.putFlows(2);
+    void copyHasAnIdOnlyAtItsEndAndOtherwiseStartsAgain() throws Exception {
+        List<String> ids = cluster.putFlows(300);
         BufferedReader stream = sendRequest("/v1/events?after=0");
-        assertThat(readField(stream, "id")).isEqualTo("1");
-        assertThat(readField(stream, "data")).contains("\"copy_sequence\":2");
-        String path = "/v1/events?copy_sequence=2";
-        String header = "Last-Event-ID: 1\r\n";
-        assertThat(readField(sendRequest(openConnection(0), path, header), "id"))
-                .isEqualTo("2");
+        assertThat(readField(stream, "event")).isEqualTo("reset");
 
-        cluster.createClient().deleteFlow(ids.get(0));
-        cluster.parent.purgeDeletedFlows();
+        assertThat(Stream.generate(() -> readField(stream, "id")).limit(ids.size() - 1))
+                .containsOnly("0");
+        assertThat(readField(stream, "id")).isEqualTo("300");
 
-        assertThat(readField(sendRequest(openConnection(0), path, header), "event"))
-                .isEqualTo("reset");
-        assertThat(readField(sendRequest("/v1/events?after=1"), "event")).isEqualTo("reset");
+        BufferedReader resumed = sendRequest(openConnection(0), "/v1/events", "Last-Event-ID: 0\r\n");
+        assertThat(readField(resumed, "event")).isEqualTo("reset");
+        assertThat(readField(resumed, "event")).isEqualTo("flow");
+        assertThat(readField(resumed, "data")).contains(ids.get(0));
+    }
+
+    @Test
+    void eventSourceIsToldToRetryWhileTheParentIsSilent() throws Exception {
+        int index = cluster.startGateway(Clock.systemUTC(), Duration.ofSeconds(1));
+        cluster.parent.stopReplies();
+
+        var response = cluster.sendRequest(index, ADMIN_TOKEN, "GET", "/v1/events", "", "Accept", "text/event-stream");
+
+        assertThat(response.getStatus()).isEqualTo(200);
+        assertThat(response.getHeader("Content-Type")).isEqualTo("text/event-stream");
+        assertThat(response.raw().body()).startsWith("retry: 1000\n");
+    }
+
+    @Test
+    void oversizedHeadsAndWrongMethodsGetProblemDetails() throws Exception {
+        String text = "x".repeat(10_000);
+
+        assertThat(sendRequest("/v1/flows?search=" + text).lines()).anyMatch(line -> line.contains("\"status\":414"));
+        assertThat(sendRequest(openConnection(0), "/v1/flows", "X-Padding: " + text + "\r\n")
+                        .lines())
+                .anyMatch(line -> line.contains("\"status\":431"));
+        assertThat(cluster.send("POST", "/v1/flows/f1", "").getHeader("Allow")).isEqualTo("DELETE, GET, PUT");
     }
 
     @Test
@@ -78,7 +101,7 @@ class ReadOverloadTest extends GatewayTestBase {
         cluster.createClient().deleteFlow(ids.get(1));
         cluster.parent.purgeDeletedFlows();
         BufferedReader stream = sendRequest("/v1/events?after=0");
-        assertThat(readField(stream, "id")).isEqualTo("1");
+        assertThat(readField(stream, "event")).isEqualTo("reset");
         long lastEventId = Long.parseLong(readField(stream, "id"));
 
         cluster.installFlows(ids.subList(0, 1));
@@ -97,6 +120,9 @@ class ReadOverloadTest extends GatewayTestBase {
         }
 
         assertThat(statusLines).contains(OK, "HTTP/1.1 429 Too Many Requests");
+        assertThat(cluster.sendRequest(0, cluster.createToken("other", "viewer"), "GET", "/v1/flows?limit=10000", "")
+                        .getStatus())
+                .isEqualTo(200);
         assertThat(cluster.send("GET", "/v1/flows?limit=100", "").getStatus()).isEqualTo(200);
         assertThat(cluster.send("POST", "/v1/flows:batch", "{\"requests\": []}").getStatus())
                 .isEqualTo(200);
@@ -140,6 +166,19 @@ class ReadOverloadTest extends GatewayTestBase {
                 .isEqualTo(OK);
     }
 
+    @Test
+    void streamsOfOneTokenLeaveRoomForAnother() throws Exception {
+        String other = cluster.createToken("other", "viewer");
+        int streamCount = 0;
+        while (OK.equals(sendRequest("/v1/events").readLine())) {
+            streamCount++;
+        }
+
+        assertThat(streamCount).isEqualTo(128);
+        assertThat(sendRequest(openConnection(0), other, "/v1/events", "").readLine())
+                .isEqualTo(OK);
+    }
+
     private Socket openConnection(int gatewayIndex) throws IOException {
         URI uri = URI.create(cluster.getUrl(gatewayIndex));
         SSLSocket socket =
@@ -169,7 +208,12 @@ class ReadOverloadTest extends GatewayTestBase {
     }
 
     private static BufferedReader sendRequest(Socket socket, String path, String headerLines) throws IOException {
-        String head = "GET " + path + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + ADMIN_TOKEN + "\r\n"
+        return sendRequest(socket, ADMIN_TOKEN, path, headerLines);
+    }
+
+    private static BufferedReader sendRequest(Socket socket, String token, String path, String headerLines)
+            throws IOException {
+        String head = "GET " + path + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + token + "\r\n"
                 + headerLines + "\r\n";
         socket.getOutputStream().write(head.getBytes(UTF_8));
         return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));

@@ -103,7 +103,8 @@ final class TestCluster implements AutoCloseable {
     int startGateway(Clock clock, Duration parentTimeout) throws IOException {
         int index = gateways.size();
         String name = "gateway-" + index;
-        List<ApiToken> tokens = List.of(new ApiToken("admin", ApiToken.ADMIN_ROLE, ApiToken.hashSecret(ADMIN_TOKEN)));
+        List<ApiToken> tokens =
+                List.of(new ApiToken("admin", ApiToken.ADMIN_ROLE, ApiToken.hashSecret(ADMIN_TOKEN), 0, 0));
         GatewayConfig config = new GatewayConfig(
                 name, new Address(Address.LOOPBACK, 0), parentAddresses, Map.copyOf(domainAddresses), tokens);
         gateways.add(new Gateway(

@@ -134,7 +134,7 @@ final class NetworkUpdateTest {
     void networkOutlastsAnOlderBackupAndEmptyDisks() throws IOException {
         applyNetwork(EXTRA_LINKS.formatted(3, "duct"));
         Path backup = root.resolve("parent.backup");
-        DiskStore.backUp(getFirstReplica(hosts, PARENT_GROUP).getDataDirectory(), backup);
+        DiskStore.backUp(getFirstReplica(hosts, PARENT_GROUP).getDataDirectory(), backup, "");
         applyNetwork("");
         await().atMost(Duration.ofMinutes(1)).untilAsserted(this::assertHostsHaveMasterInventories);
 
@@ -183,7 +183,7 @@ final class NetworkUpdateTest {
         Path backup = root.resolve("north.backup");
         stopReplicas();
         replaceFormat(ProcessNames.getReplicaName("north", 1), "format=1 ");
-        ReplicaStorage.backUp(data, backup);
+        ReplicaStorage.backUp(data, backup, "");
         deleteData();
         DomainInventory applied = readNorth(master).toBuilder().setRevision(5).build();
         for (String name : ProcessNames.getReplicaNames("north")) {

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
@@ -36,7 +37,7 @@ public final class ReplicaStorage {
     }
 
     /** Copies the log and snapshot of a running or stopped replica to the new ZIP file {@code backupFile}. */
-    public static void backUp(Path directory, Path backupFile) throws IOException {
+    public static void backUp(Path directory, Path backupFile, String label) throws IOException {
         if (!Files.exists(directory.resolve(ReplicaDirectory.IDENTITY_FILE))) {
             throw new IOException("directory " + directory + " does not belong to a replica");
         }
@@ -54,6 +55,7 @@ public final class ReplicaStorage {
             Files.createFile(
                     partialFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(partialFile))) {
+                zip.setComment(label);
                 for (Path file : listFiles(staging)) {
                     zip.putNextEntry(new ZipEntry(staging.relativize(file).toString()));
                     Files.copy(file, zip);
@@ -64,6 +66,15 @@ public final class ReplicaStorage {
         } finally {
             FileUtils.deleteFully(staging);
             Files.deleteIfExists(partialFile);
+        }
+    }
+
+    /** Returns the label that {@link #backUp} stored, or the empty string. {@link #restore} rejects a file that is no backup. */
+    public static String readBackupLabel(Path backupFile) throws IOException {
+        try (ZipFile zip = new ZipFile(backupFile.toFile())) {
+            return Objects.requireNonNullElse(zip.getComment(), "");
+        } catch (ZipException e) {
+            return "";
         }
     }
 

@@ -83,7 +83,7 @@ class ForcedRecoveryTest extends GroupFixture {
     void secondRestoreOfABackupRepeatsNoTerm() throws Exception {
         group.startAll();
         Path backup = directory.resolve("backup");
-        ReplicaStorage.backUp(group.awaitLeader().getDirectory(), backup);
+        ReplicaStorage.backUp(group.awaitLeader().getDirectory(), backup, "");
         restoreGroup(backup);
         long firstTerm = group.awaitTermAfter(0).log().getTerm();
         group.awaitLeader().getReplica().stepDown();
@@ -118,7 +118,7 @@ class ForcedRecoveryTest extends GroupFixture {
         group.startAll();
         group.commitValues(5);
         Path backup = directory.resolve("backup");
-        ReplicaStorage.backUp(group.awaitLeader().getDirectory(), backup);
+        ReplicaStorage.backUp(group.awaitLeader().getDirectory(), backup, "");
         group.commitValues(5);
         List<TestReplica> emptied = group.getOthers(group.awaitLeader());
         group.stopAll();

@@ -155,7 +155,7 @@ class RecoveryTest extends GroupFixture {
 
         assertStaysLeaderless();
         assertThat(group.get(0).getDirectory().resolve("corrupt")).isNotEmptyDirectory();
-        assertThatThrownBy(() -> ReplicaStorage.backUp(group.get(0).getDirectory(), directory.resolve("backup")))
+        assertThatThrownBy(() -> ReplicaStorage.backUp(group.get(0).getDirectory(), directory.resolve("backup"), ""))
                 .hasMessageContaining("is damaged");
     }
 

@@ -20,7 +20,7 @@ class ReplicaStorageTest extends GroupFixture {
         group.startAll();
         group.commitValues(valueCount);
         Path backup = directory.resolve("backup.zip");
-        ReplicaStorage.backUp(group.awaitLeader().getDirectory(), backup);
+        ReplicaStorage.backUp(group.awaitLeader().getDirectory(), backup, "");
         TestReplica.Term term = group.awaitTermAfter(0);
         term.commit(List.of(TestReplica.put(0, "after the backup")));
         group.awaitLeader().getReplica().stepDown();
@@ -50,7 +50,7 @@ class ReplicaStorageTest extends GroupFixture {
         Files.write(file, bytes);
         Path backup = directory.resolve("backup.zip");
 
-        assertThatThrownBy(() -> ReplicaStorage.backUp(replica.getDirectory(), backup))
+        assertThatThrownBy(() -> ReplicaStorage.backUp(replica.getDirectory(), backup, ""))
                 .hasMessageContaining("is damaged");
         assertThat(backup).doesNotExist();
     }
@@ -66,7 +66,7 @@ class ReplicaStorageTest extends GroupFixture {
         new Thread(writer).start();
 
         for (int count = 0; !writer.isDone(); count++) {
-            ReplicaStorage.backUp(replicaDirectory, directory.resolve("backup-" + count));
+            ReplicaStorage.backUp(replicaDirectory, directory.resolve("backup-" + count), "");
         }
 
         assertThat(writer.get()).isTrue();
@@ -77,12 +77,12 @@ class ReplicaStorageTest extends GroupFixture {
         group.startAll();
         Path replicaDirectory = group.get(0).getDirectory();
         Path backup = directory.resolve("backup.zip");
-        ReplicaStorage.backUp(replicaDirectory, backup);
+        ReplicaStorage.backUp(replicaDirectory, backup, "");
         Path textFile = Files.writeString(directory.resolve("notes.txt"), "not a backup");
 
-        assertThatThrownBy(() -> ReplicaStorage.backUp(replicaDirectory, backup))
+        assertThatThrownBy(() -> ReplicaStorage.backUp(replicaDirectory, backup, ""))
                 .hasMessageContaining("already exists");
-        assertThatThrownBy(() -> ReplicaStorage.backUp(directory, directory.resolve("other.zip")))
+        assertThatThrownBy(() -> ReplicaStorage.backUp(directory, directory.resolve("other.zip"), ""))
                 .hasMessageContaining("does not belong to a replica");
         assertThatThrownBy(() -> ReplicaStorage.restore(backup, "group", replicaDirectory))
                 .hasMessageContaining("is not empty");

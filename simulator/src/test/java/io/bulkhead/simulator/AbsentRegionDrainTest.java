@@ -16,12 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AbsentRegionDrainTest {
     /** A gateway answers {@code OVERLOADED} with 429, and the API specifies 503 for a group that does not answer. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void drainInAnAbsentRegionIsNotReportedAsOverload() {
         ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("b", "middle", "c", "middle"), "200 a b c e");
         fixture.cluster.getGroup("middle").injectFault(Group.Fault.KILL, 60 * SECOND_NS, true);

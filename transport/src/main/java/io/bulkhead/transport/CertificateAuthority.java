@@ -122,12 +122,30 @@ public final class CertificateAuthority {
         var issued = builder.build(SigningRequests.createSigner(key));
         String copyName = identity.name() + "." + issued.getSerialNumber().toString(16) + ".pem";
         PemFiles.write(directory.resolve(ISSUED_DIRECTORY).resolve(copyName), "CERTIFICATE", issued.getEncoded());
+        writeCertificate(identity, issued.getEncoded(), outputDirectory);
+    }
+
+    /** Writes a certificate from {@link #listIssued} as {@link #issueCertificate} did. */
+    public void copyIssued(X509Certificate issued, Path outputDirectory) throws IOException {
+        try {
+            writeCertificate(
+                    Identity.fromSubject(issued.getSubjectX500Principal()), issued.getEncoded(), outputDirectory);
+        } catch (CertificateEncodingException e) {
+            throw new IOException("cannot encode the certificate of " + issued.getSubjectX500Principal(), e);
+        }
+    }
+
+    public boolean isRevoked(X509Certificate issued) throws IOException {
+        return PemFiles.readRevocations(directory.resolve(PemFiles.REVOCATIONS)).isRevoked(issued);
+    }
+
+    private void writeCertificate(Identity identity, byte[] encoded, Path outputDirectory) throws IOException {
         // A switch keeps trusting its domain's OpenFlow authority.
         if (identity.role() != Role.SWITCH || !Files.exists(outputDirectory.resolve(PemFiles.AUTHORITY))) {
             copyCertificate(outputDirectory);
         }
         copyRevocations(outputDirectory);
-        PemFiles.write(outputDirectory.resolve(PemFiles.CERTIFICATE), "CERTIFICATE", issued.getEncoded());
+        PemFiles.write(outputDirectory.resolve(PemFiles.CERTIFICATE), "CERTIFICATE", encoded);
     }
 
     /** Certifies the key of {@code original} again. The serial number stays, so that one revocation covers both. */

@@ -3,9 +3,13 @@ package io.bulkhead.transport;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileOwnerAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
+import java.util.stream.Stream;
 
 /** Writes files that only their owner can read. */
 public final class PrivateFiles {
@@ -31,9 +35,26 @@ public final class PrivateFiles {
         // A temporary file has mode 0600 from the start.
         Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
         Files.write(temporaryFile, content);
+        if (Files.getPosixFilePermissions(directory).equals(PosixFilePermissions.fromString("rwx------"))) {
+            inheritOwner(temporaryFile);
+        }
         syncPath(temporaryFile);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         syncPath(directory);
+    }
+
+    /** Gives {@code root} and all below it to the owner of its directory, whose process could not read the superuser's files. */
+    public static void inheritOwner(Path root) throws IOException {
+        UserPrincipal owner = Files.getOwner(root.toAbsolutePath().resolveSibling(""));
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path path : paths.toList()) {
+                FileOwnerAttributeView view =
+                        Files.getFileAttributeView(path, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+                if (!view.getOwner().equals(owner)) {
+                    view.setOwner(owner);
+                }
+            }
+        }
     }
 
     private static void syncPath(Path path) throws IOException {

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.model.InvalidFieldException;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -59,21 +61,10 @@ public final class DomainCommand {
 
         @Override
         protected int execute(BulkheadClient client) throws IOException {
-            JsonNode domain = client.getJson("/v1/domains", Map.of())
-                    .path("domains")
-                    .valueStream()
-                    .filter(candidate -> candidate.path("id").asText().equals(id))
-                    .findAny()
-                    .orElseThrow(() -> new InvalidFieldException("domain", id, "no such domain"));
+            JsonNode domain = fetchDomain(client, id);
             printResult(domain, () -> {
-                printLine(id + " is " + domain.path("state").asText());
-                if (!domain.path("evidence").isEmpty()) {
-                    new Table<JsonNode>()
-                            .addColumn("TIME", Table.selectTime("observed_at_ms"))
-                            .addColumn("EVIDENCE", Table.selectText("kind"))
-                            .addColumn("DETAIL", Table.selectText("detail"))
-                            .print(getOutput(), domain.path("evidence"));
-                }
+                printLine(id + " is " + domain.path("state").asText() + ", at revision " + domain.path("revision"));
+                printEvidence(domain, getOutput());
             });
             return 0;
         }
@@ -134,16 +125,46 @@ public final class DomainCommand {
         }
     }
 
-    @Command(name = "release", description = "Lift a domain's quarantine, and clear its suspicion and evidence.")
+    @Command(name = "release", description = "Lift a domain's quarantine, and clear and print its evidence.")
     static final class Release extends ApiCommand {
+        @Option(
+                names = "--if-revision",
+                paramLabel = "REVISION",
+                description = "Only if 'domain get' would still show this revision.")
+        private @Nullable Long revision;
+
         @Parameters(paramLabel = "DOMAIN", description = "The domain's ID.")
         private String id;
 
         @Override
         protected int execute(BulkheadClient client) throws IOException {
-            client.releaseDomain(id);
-            printResult(Map.of("domain", id, "quarantined", false), () -> printLine("Released " + id));
+            JsonNode domain = fetchDomain(client, id);
+            client.releaseDomain(
+                    id, revision != null ? revision : domain.path("revision").asLong());
+            printResult(Map.of("domain", id, "quarantined", false), () -> {
+                printLine("Released " + id);
+                printEvidence(domain, getOutput());
+            });
             return 0;
+        }
+    }
+
+    private static JsonNode fetchDomain(BulkheadClient client, String id) throws IOException {
+        return client.getJson("/v1/domains", Map.of())
+                .path("domains")
+                .valueStream()
+                .filter(candidate -> candidate.path("id").asText().equals(id))
+                .findAny()
+                .orElseThrow(() -> new InvalidFieldException("domain", id, "no such domain"));
+    }
+
+    private static void printEvidence(JsonNode domain, PrintWriter output) {
+        if (!domain.path("evidence").isEmpty()) {
+            new Table<JsonNode>()
+                    .addColumn("TIME", Table.selectTime("observed_at_ms"))
+                    .addColumn("EVIDENCE", Table.selectText("kind"))
+                    .addColumn("DETAIL", Table.selectText("detail"))
+                    .print(output, domain.path("evidence"));
         }
     }
 }

@@ -3,10 +3,8 @@ package io.bulkhead.cli.api;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.model.FlowFiles;
 import io.bulkhead.model.FlowSpec;
-import io.bulkhead.model.FlowState;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +26,7 @@ final class FlowExportCommand extends ApiCommand {
 
     @Override
     protected int execute(BulkheadClient client) throws IOException {
-        List<FlowSpec> specs = new ArrayList<>();
-        client.forEachFlow(filterOptions.createQuery(), flow -> {
-            // Importing a pending delete would revive the flow. Only --state deleted lists a completed one.
-            if (!flow.deleteRequested() || flow.state() == FlowState.DELETED) {
-                specs.add(flow.spec());
-            }
-        });
+        List<FlowSpec> specs = client.exportFlows(filterOptions.createQuery());
         if (file == null) {
             FlowFiles.writeFlows(getOutput(), isJsonOutput() ? FlowFiles.Format.JSONL : FlowFiles.Format.CSV, specs);
         } else {

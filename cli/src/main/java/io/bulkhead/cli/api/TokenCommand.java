@@ -1,10 +1,12 @@
 package io.bulkhead.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.bulkhead.cli.deployment.TokenAddCommand;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.model.FlowSpecs;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -12,8 +14,14 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "token",
-        description = "Create, list and revoke API tokens. Needs the admin role.",
-        subcommands = {TokenCommand.Create.class, TokenCommand.ListTokens.class, TokenCommand.Revoke.class})
+        description = "Manage API tokens. All but add need the admin role.",
+        subcommands = {
+            TokenCommand.Create.class,
+            TokenCommand.ListTokens.class,
+            TokenCommand.Revoke.class,
+            TokenCommand.Resume.class,
+            TokenAddCommand.class
+        })
 public final class TokenCommand {
     @Command(name = "create", description = "Create a token and print its secret, which cannot be read again.")
     static final class Create extends ApiCommand {
@@ -70,6 +78,23 @@ public final class TokenCommand {
         protected int execute(BulkheadClient client) throws IOException {
             client.sendJson("DELETE", "/v1/tokens/" + FlowSpecs.validateId("name", name), null);
             printResult(Map.of("name", name), () -> printLine("Revoked " + name));
+            return 0;
+        }
+    }
+
+    @Command(
+            name = "resume",
+            description = "Reinstate tokens that a restore has suspended. Leave out those revoked after the backup.")
+    static final class Resume extends ApiCommand {
+        @Parameters(paramLabel = "NAME", arity = "1..*", description = "The tokens' names.")
+        private List<String> names;
+
+        @Override
+        protected int execute(BulkheadClient client) throws IOException {
+            for (String name : names) {
+                client.sendJson("DELETE", "/v1/tokens/" + FlowSpecs.validateId("name", name) + "/suspension", null);
+            }
+            printResult(Map.of("names", names), () -> printLine("Resumed " + String.join(", ", names)));
             return 0;
         }
     }

@@ -22,9 +22,15 @@ public final class BackupCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ProcessDirectory replica = new ProcessDirectory(directory);
         if (replica.readConfig(ControllerConfig.class).isParent()) {
-            DiskStore.backUp(replica.getDataDirectory(), file);
+            DiskStore.backUp(
+                    replica.getDataDirectory(),
+                    file,
+                    BackupLabel.create(replica).format());
         } else {
-            ReplicaStorage.backUp(replica.getDataDirectory(), file);
+            ReplicaStorage.backUp(
+                    replica.getDataDirectory(),
+                    file,
+                    BackupLabel.create(replica).format());
         }
         return 0;
     }

@@ -36,7 +36,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,7 +95,6 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private final Map<Connection<ParentMessage>, Peer> peers = new LinkedHashMap<>();
     private final long electedNs;
     private final BitSet answeredChildren = new BitSet();
-    private BiConsumer<Child, Hello> helloListener = (child, hello) -> {};
     private long warmUpEndNs;
 
     /** When a child last opened its first session with this leader. */
@@ -149,16 +147,6 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         if (counters.isRecovering()) {
             startRecovery();
         }
-    }
-
-    /** {@code listener} also gets a Hello that opens no session. */
-    void setHelloListener(BiConsumer<Child, Hello> listener) {
-        helloListener = listener;
-    }
-
-    /** Returns whether a recovery still waits for its first surveys. */
-    boolean isSurveying() {
-        return surveyedChildren != null;
     }
 
     private boolean isRegion() {
@@ -338,7 +326,6 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         peer.hasSaidHello = true;
         long nowNs = environment.getTimeNs();
         endSession(child, "term " + hello.getChildTerm() + " replaces it");
-        helloListener.accept(child, hello);
         extendWarmUp(child, nowNs);
         if (hello.getHasLostState() && isRegion() && !records.isOverridden(child) && !counters.isRecovering()) {
             markStateLost();

@@ -8,7 +8,6 @@ import io.bulkhead.controller.parent.api.ChangeFeed;
 import io.bulkhead.controller.parent.api.GatewaySessions;
 import io.bulkhead.controller.parent.api.OverviewBuilder;
 import io.bulkhead.controller.parent.api.RequestHandler;
-import io.bulkhead.controller.parent.api.RevocationSender;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Deadlines;
@@ -82,7 +81,6 @@ public final class ParentController implements Controller {
     private final ChildSessions childSessions;
     private final OverviewBuilder overviews;
     private final GatewaySessions gatewaySessions;
-    private final RevocationSender revocationSender;
 
     /** Null in the top group. */
     private final @Nullable Region region;
@@ -169,17 +167,6 @@ public final class ParentController implements Controller {
                 : null;
         restoreFlows(store, nowNs);
         childSessions.recoverIfRestored();
-
-        AccessServices access = gatewaySessions.getAccess();
-        revocationSender = new RevocationSender(children, batch, access);
-        if (region == null) {
-            childSessions.setHelloListener(
-                    (child, hello) -> access.addChildRevocations(child.number, hello.getRevokedTokensList()));
-        }
-        if (childSessions.isSurveying()) {
-            // Until the children have answered, a token that was revoked after the backup would work.
-            gatewaySessions.deferSessions();
-        }
     }
 
     private void restoreFlows(StoreContents store, long nowNs) {
@@ -231,9 +218,6 @@ public final class ParentController implements Controller {
             checkTimeouts(nowNs);
         }
         childSessions.advanceRecovery(nowNs);
-        if (!childSessions.isSurveying()) {
-            gatewaySessions.openSessions();
-        }
         context.network().applyClaims(nowNs);
         if (region != null) {
             region.applyCommands(nowNs);
@@ -292,7 +276,6 @@ public final class ParentController implements Controller {
         contingencies.checkTimeouts(nowNs);
         findings.applyFindings(nowNs);
         operations.runTick(childSessions.isWarmingUp(nowNs), nowNs);
-        revocationSender.sendRevocations();
         inspector.runTick(nowNs);
         if (!childSessions.isWarmingUp(nowNs)) {
             outsideCosts.sendChanges(nowNs);

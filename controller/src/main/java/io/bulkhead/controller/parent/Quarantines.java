@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent;
 
 import io.bulkhead.controller.Decisions;
+import io.bulkhead.controller.parent.api.ReleaseCondition;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.DecisionLog;
@@ -104,7 +105,7 @@ public final class Quarantines {
     private void applyQuarantine(Child child, Decision decision, Consumer<Decision.Builder> releaseSender) {
         if (decision.getQuarantine().getQuarantined()) {
             trust.applyQuarantine(child.number, decision);
-        } else {
+        } else if (!ReleaseCondition.hasUnseenEvidence(decision.getQuarantine(), trust.getStatus(child))) {
             trust.release(child.number);
             resynchronizeChild(child, releaseSender);
         }

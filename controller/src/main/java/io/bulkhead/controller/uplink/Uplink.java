@@ -1,5 +1,6 @@
 package io.bulkhead.controller.uplink;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.uplink.ParentSession.State;
@@ -10,11 +11,8 @@ import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.StaleWelcome;
-import io.bulkhead.protocol.TokenFingerprints;
 import io.bulkhead.protocol.UplinkRecord;
 import io.bulkhead.protocol.Welcome;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +24,8 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
     /** The parent's log position is logged this often, and with each Commands that changes a rule. */
     private static final long POSITION_LOG_INTERVAL_NS = 1_000_000_000;
 
+    /** Release 0.4.0 also wrote a record under key 1, with only a reserved field. */
     private static final long POSITION_KEY = 0;
-    private static final long REVOKED_TOKENS_KEY = 1;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Uplink.class);
 
@@ -55,7 +53,6 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
     private final Environment environment;
     private final Child child;
     private final UplinkRecord.Builder record = UplinkRecord.newBuilder();
-    private final Set<Long> revokedTokens = new LinkedHashSet<>();
     private boolean isRecordDirty;
     private long writtenAtNs;
     private @Nullable ParentSession session;
@@ -66,8 +63,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
     }
 
     public void restoreRecord(UplinkRecord stored) {
-        revokedTokens.addAll(stored.getRevokedTokensList());
-        record.mergeFrom(stored).clearRevokedTokens();
+        record.mergeFrom(stored).setUnknownFields(UnknownFieldSet.getDefaultInstance());
     }
 
     /** Ends the session of a child that has replaced a part of its state. */
@@ -155,20 +151,8 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         }
         open.receivedSequence = commands.getSequence();
         recordLogPosition(commands);
-        recordRevokedTokens(commands);
         child.onCommandsReceived(commands);
         open.getQueuedCommands().add(commands);
-    }
-
-    private void recordRevokedTokens(Commands commands) {
-        if (revokedTokens.addAll(commands.getRevokedTokensList())) {
-            while (revokedTokens.size() > TokenFingerprints.MAX_COUNT) {
-                revokedTokens.remove(revokedTokens.iterator().next());
-            }
-            child.writeRecord(
-                    REVOKED_TOKENS_KEY,
-                    UplinkRecord.newBuilder().addAllRevokedTokens(revokedTokens).build());
-        }
     }
 
     private void recordLogPosition(Commands commands) {
@@ -202,7 +186,6 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         current.reportedAtNs = nowNs;
         Hello.Builder hello = Hello.newBuilder()
                 .setHasLostState(record.getMayBeStale())
-                .addAllRevokedTokens(revokedTokens)
                 .setMaxHeapBytes(environment.getMaxHeapBytes())
                 .setParentTerm(current.parentTerm)
                 .setChildTerm(environment.getLog().getTerm());

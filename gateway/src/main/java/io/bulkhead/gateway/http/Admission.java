@@ -1,5 +1,6 @@
 package io.bulkhead.gateway.http;
 
+import io.bulkhead.model.SharedUsage;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
@@ -11,11 +12,11 @@ final class Admission {
     private static final int MAX_REQUEST_COUNT = 2_048;
     private static final long MAX_BODY_BYTES = 64 << 20;
 
-    private int requestCount;
-    private long bodyByteCount;
+    private final SharedUsage requests = new SharedUsage();
+    private final SharedUsage bodyBytes = new SharedUsage();
 
     /** Returns the body. Fails with 413 as soon as it is known to be too large, or with 429. */
-    Future<byte[]> admitRequest(RoutingContext context, int maxBodyBytes) {
+    Future<byte[]> admitRequest(RoutingContext context, String owner, int maxBodyBytes) {
         HttpServerRequest request = context.request();
         if (context.response().closed()) {
             throw createDisconnectionError();
@@ -24,25 +25,25 @@ final class Admission {
         if (declaredLength != null && Long.parseLong(declaredLength) > maxBodyBytes) {
             throw createSizeError(declaredLength, maxBodyBytes);
         }
-        if (requestCount >= MAX_REQUEST_COUNT) {
-            throw new ProblemException(429, "the gateway has " + MAX_REQUEST_COUNT + " requests in progress");
+        if (!requests.hasRoom(owner, 1, MAX_REQUEST_COUNT)) {
+            throw ProblemException.forUsage(requests, owner, "requests in progress");
         }
         Buffer body = Buffer.buffer();
         Promise<byte[]> promise = Promise.promise();
-        requestCount++;
+        requests.addAmount(owner, 1);
         context.addEndHandler(unused -> {
-            requestCount--;
-            bodyByteCount -= body.length();
+            requests.addAmount(owner, -1);
+            bodyBytes.addAmount(owner, -body.length());
             promise.tryFail(createDisconnectionError());
         });
         request.handler(chunk -> {
             if (body.length() + chunk.length() > maxBodyBytes) {
                 promise.tryFail(createSizeError("", maxBodyBytes));
-            } else if (bodyByteCount + chunk.length() > MAX_BODY_BYTES) {
-                promise.tryFail(new ProblemException(429, "the gateway has " + bodyByteCount + " bytes in progress"));
+            } else if (!bodyBytes.hasRoom(owner, chunk.length(), MAX_BODY_BYTES)) {
+                promise.tryFail(ProblemException.forUsage(bodyBytes, owner, "bytes in progress"));
             } else if (!promise.future().isComplete()) {
                 body.appendBuffer(chunk);
-                bodyByteCount += chunk.length();
+                bodyBytes.addAmount(owner, chunk.length());
             }
         });
         request.endHandler(unused -> promise.tryComplete(body.getBytes()));

@@ -50,6 +50,11 @@ public final class ApiRequest {
         return token;
     }
 
+    /** Returns the name under which this request's resources are counted. */
+    public String getOwner() {
+        return token.getName();
+    }
+
     /** Hashes {@code value} with the secret of the caller's token. */
     long computeKeyedHash(long value) {
         return computeHash(
@@ -124,12 +129,12 @@ public final class ApiRequest {
 
     /** Throws 429 while too many responses are unread. A change cannot be refused afterwards. */
     public void requireResponseCapacity() {
-        responseBudget.requireCapacity(0);
+        responseBudget.requireCapacity(getOwner(), 0);
     }
 
     private Buffer reserveBody(Buffer content) {
         boolean isAnonymous = token.equals(TokenRecord.getDefaultInstance());
-        responseBudget.reserveBytes(content.length(), !isChange && !isAnonymous);
+        responseBudget.reserveBytes(getOwner(), content.length(), !isChange && !isAnonymous);
         return content;
     }
 
@@ -140,7 +145,7 @@ public final class ApiRequest {
                         .setStatusCode(status)
                         .putHeader("Content-Type", contentType)
                         .end(content))
-                .andThen(unused -> responseBudget.releaseBytes(length));
+                .andThen(unused -> responseBudget.releaseBytes(getOwner(), length));
     }
 
     /** Fails with 401 if the token is no longer active, or with 503. Every response that discloses state waits for it. */

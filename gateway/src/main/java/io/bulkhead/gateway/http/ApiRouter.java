@@ -5,12 +5,16 @@ import io.bulkhead.gateway.parent.ParentUnavailableException;
 import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.protocol.AccessRole;
 import io.bulkhead.protocol.TokenRecord;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
@@ -26,6 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ApiRouter {
     private static final Logger LOG = LoggerFactory.getLogger(ApiRouter.class);
+    private static final String EVENT_STREAM = "text/event-stream";
     private static final String RETRY_AFTER_SECONDS = "1";
     private static final String CONTENT_SECURITY_POLICY =
             "default-src 'self'; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'; form-action 'none'";
@@ -48,9 +53,14 @@ public final class ApiRouter {
                 .classicOnly()
                 .register(registry);
         router.route().handler(ApiRouter::addSecurityHeaders).failureHandler(ApiRouter::handleFailure);
-        for (int status : new int[] {400, 404, 405}) {
+        for (int status : new int[] {400, 404}) {
             router.errorHandler(status, context -> sendProblem(context, describeRoutingError(context, status)));
         }
+        List<Operation> operations = List.copyOf(unboundOperations.values());
+        router.errorHandler(405, context -> {
+            context.response().putHeader("Allow", listMethods(operations, context.normalizedPath()));
+            sendProblem(context, describeRoutingError(context, 405));
+        });
     }
 
     /** {@code handler} runs on the event loop. It reports an error by throwing or by failing its future. */
@@ -69,6 +79,31 @@ public final class ApiRouter {
             throw new IllegalStateException("operations " + unboundOperations.keySet() + " have no handler");
         }
         return router;
+    }
+
+    /** Answers a request whose head the server could not decode. */
+    public static void rejectInvalidRequest(HttpServerRequest request) {
+        Throwable cause = request.decoderResult().cause();
+        ProblemException problem = new ProblemException(400, "the request is not valid HTTP");
+        if (cause instanceof TooLongHttpLineException) {
+            problem = new ProblemException(
+                    414, "the request line exceeds " + HttpServerOptions.DEFAULT_MAX_INITIAL_LINE_LENGTH + " bytes");
+        } else if (cause instanceof TooLongHttpHeaderException) {
+            problem = new ProblemException(
+                    431, "the headers exceed " + HttpServerOptions.DEFAULT_MAX_HEADER_SIZE + " bytes");
+        }
+        endWithProblem(request.response().putHeader("Connection", "close"), problem)
+                .onComplete(unused -> request.connection().close());
+    }
+
+    /** The console's files are the only routes without an operation. */
+    private static String listMethods(List<Operation> operations, String path) {
+        List<String> methods = operations.stream()
+                .filter(operation -> path.matches(operation.getPathPattern()))
+                .map(operation -> operation.method().name())
+                .sorted()
+                .toList();
+        return methods.isEmpty() ? "GET" : String.join(", ", methods);
     }
 
     private void serveRequest(RoutingContext context, Operation operation, Function<ApiRequest, Future<?>> handler) {
@@ -93,7 +128,7 @@ public final class ApiRouter {
         authorization
                 .andThen(unused -> context.request().resume())
                 .compose(token -> admission
-                        .admitRequest(context, operation.maxBodyBytes())
+                        .admitRequest(context, token.getName(), operation.maxBodyBytes())
                         .map(body -> new ApiRequest(
                                 context,
                                 // It may have expired while the body arrived.
@@ -145,10 +180,14 @@ public final class ApiRouter {
                 operation.method().equals(HttpMethod.GET) ? List.of("If-Match") : List.of("If-Match", "If-None-Match");
         for (String name : names) {
             String value = request.findHeader(name);
-            // An operation that takes If-Match evaluates both headers.
-            if (value != null && !operation.headers().contains("If-Match")) {
+            // An operation on a flow evaluates both headers.
+            boolean isEvaluated =
+                    operation.headers().contains(operation.path().startsWith("/v1/flows/") ? "If-Match" : name);
+            if (value != null && !isEvaluated) {
                 throw new InvalidFieldException(
-                        name, value, "applies only to the put or delete of one flow; in a batch, use if_revision");
+                        name,
+                        value,
+                        "applies only to the put or delete of one flow, and to a release; in a batch, use if_revision");
             }
         }
     }
@@ -193,13 +232,31 @@ public final class ApiRouter {
 
     private static void sendProblem(RoutingContext context, ProblemException exception) {
         int status = exception.getProblem().status();
-        HttpServerResponse response = context.response().setStatusCode(status);
+        if (isRetryable(status) && isEventSource(context.request())) {
+            // A standard EventSource never reconnects after an error status.
+            context.response()
+                    .putHeader("Content-Type", EVENT_STREAM)
+                    .end("retry: " + RETRY_AFTER_SECONDS + "000\n: " + status + " "
+                            + exception.getProblem().title() + "\n\n");
+            return;
+        }
+        HttpServerResponse response = context.response();
         response.headers().remove("ETag");
         if (isRetryable(status)) {
             response.putHeader("Retry-After", RETRY_AFTER_SECONDS);
         } else if (status == 401) {
             response.putHeader("WWW-Authenticate", "Bearer");
         }
-        response.putHeader("Content-Type", "application/problem+json").end(Json.encodeValue(exception.getProblem()));
+        endWithProblem(response, exception);
+    }
+
+    private static boolean isEventSource(HttpServerRequest request) {
+        return request.path().equals("/v1/events") && EVENT_STREAM.equals(request.getHeader("Accept"));
+    }
+
+    private static Future<Void> endWithProblem(HttpServerResponse response, ProblemException exception) {
+        return response.setStatusCode(exception.getProblem().status())
+                .putHeader("Content-Type", "application/problem+json")
+                .end(Json.encodeValue(exception.getProblem()));
     }
 }

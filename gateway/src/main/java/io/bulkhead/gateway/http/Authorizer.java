@@ -5,6 +5,7 @@ import io.bulkhead.protocol.AccessRole;
 import io.bulkhead.protocol.TokenRecord;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -33,10 +34,12 @@ public final class Authorizer {
             throw rejectRequest(request, operationId, 401, "", "must be 'Bearer TOKEN'");
         }
         TokenRecord token = tokens.findBySecret(secret);
-        // Only the parent knows whether an unknown token is new, and whether one with too low a role is revoked.
-        Future<Void> update = token == null || token.getRole().compareTo(requiredRole) < 0
-                ? tokens.createReadBarrier().get()
-                : Future.succeededFuture();
+        // Only the parent knows whether an unknown token is new, a suspended one resumed, and whether one with too low
+        // a role is revoked.
+        Future<Void> update =
+                token == null || token.getSuspended() || token.getRole().compareTo(requiredRole) < 0
+                        ? tokens.createReadBarrier().get()
+                        : Future.succeededFuture();
         return update.map(unused -> checkToken(request, operationId, requiredRole, tokens.findBySecret(secret)));
     }
 
@@ -61,6 +64,23 @@ public final class Authorizer {
             throw rejectRequest(request, operationId, 401, "", "the token is unknown");
         }
         Tokens.State state = tokens.getState(token);
+        if (state == Tokens.State.SUSPENDED) {
+            List<String> awaited = tokens.listAwaitedGateways(token);
+            String detail = "the token is suspended since the parent's restore";
+            if (!awaited.isEmpty()) {
+                throw new ProblemException(
+                        503,
+                        detail + ", until " + String.join(" and ", awaited)
+                                + " can show that it was not revoked; start that gateway, or run 'bulkhead token add'");
+            }
+            throw rejectRequest(
+                    request,
+                    operationId,
+                    401,
+                    token.getName(),
+                    detail
+                            + "; an admin can run 'bulkhead token resume', after 'bulkhead token add' if no admin token is active");
+        }
         if (state != Tokens.State.ACTIVE) {
             throw rejectRequest(
                     request, operationId, 401, token.getName(), "the token is " + EnumNames.formatName(state));

@@ -1,9 +1,12 @@
 package io.bulkhead.gateway.http;
 
+import io.bulkhead.model.SharedUsage;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.function.Supplier;
 
@@ -18,29 +21,29 @@ final class BatchWindow {
     private static final int MAX_QUEUED_CHANGE_COUNT = 40_000;
     private static final long QUEUE_TIMEOUT_MS = 2_000;
 
-    private record QueuedBatch(int changeCount, Promise<Void> admission) {}
+    private record QueuedBatch(String owner, int changeCount, Promise<Void> admission) {}
 
     private final Vertx vertx;
     private final Deque<QueuedBatch> queue = new ArrayDeque<>();
-    private int sentChangeCount;
-    private int queuedChangeCount;
+    private final SharedUsage sentChanges = new SharedUsage();
+    private final SharedUsage queuedChanges = new SharedUsage();
 
     BatchWindow(Vertx vertx) {
         this.vertx = vertx;
     }
 
-    /** Calls {@code sender} in order of arrival, or fails with 429 without calling it. */
-    <T> Future<T> sendBatch(int changeCount, Supplier<Future<T>> sender) {
-        if (queuedChangeCount + changeCount > MAX_QUEUED_CHANGE_COUNT) {
+    /** Calls {@code sender}, for each {@code owner} in order of arrival, or fails with 429 without calling it. */
+    <T> Future<T> sendBatch(String owner, int changeCount, Supplier<Future<T>> sender) {
+        if (!queuedChanges.hasRoom(owner, changeCount, MAX_QUEUED_CHANGE_COUNT)) {
             return Future.failedFuture(createOverloadError());
         }
-        QueuedBatch batch = new QueuedBatch(changeCount, Promise.promise());
+        QueuedBatch batch = new QueuedBatch(owner, changeCount, Promise.promise());
         queue.add(batch);
-        queuedChangeCount += changeCount;
+        queuedChanges.addAmount(owner, changeCount);
         long timerId = vertx.setTimer(QUEUE_TIMEOUT_MS, unused -> {
             if (queue.remove(batch)) {
                 batch.admission().fail(createOverloadError());
-                queuedChangeCount -= changeCount;
+                queuedChanges.addAmount(owner, -changeCount);
                 admitBatches();
             }
         });
@@ -48,24 +51,32 @@ final class BatchWindow {
         return batch.admission().future().compose(unused -> {
             vertx.cancelTimer(timerId);
             return sender.get().andThen(result -> {
-                sentChangeCount -= changeCount;
+                sentChanges.addAmount(owner, -changeCount);
                 // In a later event, or a queue of batches that fail at once would overflow the stack.
                 vertx.runOnContext(event -> admitBatches());
             });
         });
     }
 
+    /** The owner with the fewest changes at the parent goes first, so that no token waits for another's queue. */
     private void admitBatches() {
-        while (!queue.isEmpty() && sentChangeCount + queue.element().changeCount() <= MAX_SENT_CHANGE_COUNT) {
-            QueuedBatch batch = queue.remove();
-            queuedChangeCount -= batch.changeCount();
-            sentChangeCount += batch.changeCount();
+        while (!queue.isEmpty()) {
+            QueuedBatch batch =
+                    Collections.min(queue, Comparator.comparingLong(queued -> sentChanges.getAmount(queued.owner())));
+            if (sentChanges.getTotal() + batch.changeCount() > MAX_SENT_CHANGE_COUNT) {
+                return;
+            }
+            queue.remove(batch);
+            queuedChanges.addAmount(batch.owner(), -batch.changeCount());
+            sentChanges.addAmount(batch.owner(), batch.changeCount());
             batch.admission().complete();
         }
     }
 
     private ProblemException createOverloadError() {
         return new ProblemException(
-                429, "the gateway has " + (sentChangeCount + queuedChangeCount) + " changes of batches in progress");
+                429,
+                "the gateway has " + (sentChanges.getTotal() + queuedChanges.getTotal())
+                        + " changes of batches in progress");
     }
 }

@@ -23,8 +23,13 @@ import java.util.UUID;
 
 /** Sends changes to the parent in the name of their caller, who appears in the audit log. */
 public final class ChangeSender {
+    /** Half of the parent's limit, as is one assessment of a cut, so that two gateways get no refusal. */
+    private static final int MAX_DRY_RUN_COUNT = 32;
+
     private final ParentLink parent;
     private final BatchWindow window;
+    private final ScanQueue cutAssessments;
+    private final ScanQueue dryRuns;
     private final Vertx vertx;
 
     /** By the regions that the parent asks too, since a scan keeps its slot while it waits for a silent one. */
@@ -32,6 +37,8 @@ public final class ChangeSender {
 
     public ChangeSender(Vertx vertx, ParentLink parent) {
         window = new BatchWindow(vertx);
+        cutAssessments = new ScanQueue(vertx, parent, 1, false);
+        dryRuns = new ScanQueue(vertx, parent, MAX_DRY_RUN_COUNT, false);
         this.vertx = vertx;
         this.parent = parent;
     }
@@ -44,8 +51,9 @@ public final class ChangeSender {
             message.setCaller(createCaller(request));
         }
         int changeCount = submit.getChangesCount();
-        Future<LeaderMessage> response =
-                changeCount > 1 ? window.sendBatch(changeCount, () -> sendMessage(message)) : sendMessage(message);
+        Future<LeaderMessage> response = changeCount > 1
+                ? window.sendBatch(request.getOwner(), changeCount, () -> sendMessage(message))
+                : sendMessage(message);
         return response.map(reply -> {
             List<Outcome> outcomes = reply.getSubmitReply().getOutcomesList();
             if (!outcomes.isEmpty()
@@ -67,41 +75,38 @@ public final class ChangeSender {
      */
     public Future<LeaderMessage> sendInteriorChange(
             ApiRequest request, GatewayMessage.Builder message, AuditItem auditItem) {
-        Caller.Builder caller = createCaller(request).setAuditItem(auditItem);
-        long requestHash = caller.getRequestHash();
-        return sendChildChange(
-                request, message, caller.setRequestHash(request.computeKeyedHash(requestHash)), requestHash);
+        return sendMessage(message.setCaller(createInteriorCaller(request).setAuditItem(auditItem)));
     }
 
-    /** As {@link #sendChange}, for a drain that a region applies. */
-    public Future<LeaderMessage> sendRegionChange(
-            ApiRequest request, GatewayMessage.Builder message, AuditItem auditItem) {
-        Caller.Builder caller = createCaller(request).setAuditItem(auditItem);
-        return sendChildChange(request, message, caller, caller.getRequestHash());
-    }
-
-    private Future<LeaderMessage> sendChildChange(
-            ApiRequest request, GatewayMessage.Builder message, Caller.Builder caller, long unkeyedHash) {
-        return parent.sendRequest(message.clone().setCaller(caller)).compose(reply -> {
-            if (reply.getOutcome().getCode() != Outcome.Code.IDEMPOTENCY_KEY_REUSED) {
-                return Future.succeededFuture(requireAcceptance(reply));
-            }
-            // Release 0.3.0 stored an attempt without a hash, and its success under a second key. If the key has
-            // such an attempt, the change goes under the second key, and so takes effect unless it already has.
-            Caller.Builder completion = request.createCaller(request.findHeader("Idempotency-Key") + "\n" + unkeyedHash)
-                    .setAuditItem(caller.getAuditItem());
-            return sendMessage(message.clone().setCaller(caller.clearRequestHash()))
-                    .compose(unused -> sendMessage(message.setCaller(completion.clearRequestHash())));
-        });
+    /**
+     * Gives a change whose checks have failed with {@code failure} the reply to an earlier attempt, if there was one. That
+     * attempt may have caused the failure, by making its element unknown.
+     */
+    public Future<?> recoverRetry(ApiRequest request, boolean isInterior, Throwable failure) {
+        if (request.findHeader("Idempotency-Key") == null
+                || !(failure instanceof ProblemException problem
+                        && problem.getProblem().status() == 404)) {
+            return Future.failedFuture(failure);
+        }
+        Caller.Builder caller = isInterior ? createInteriorCaller(request) : createCaller(request);
+        return parent.sendRequest(GatewayMessage.newBuilder().setCaller(caller).setFindReply(true))
+                .compose(reply -> reply.getOutcome().getCode() == Outcome.Code.NOT_FOUND
+                        ? Future.failedFuture(failure)
+                        : Future.succeededFuture(requireAcceptance(reply)));
     }
 
     /** Sends a query, which changes nothing and is not audited, and fails if the parent rejects it. */
     public Future<OperationReply> sendQuery(OperationQuery.Builder query) {
-        GatewayMessage.Builder message = GatewayMessage.newBuilder().setQuery(query);
-        boolean scansFlows = query.hasGetDrainProgress() || query.hasListContingencies();
-        return (scansFlows
-                        ? getScanQueue(query.getGetDrainProgress()).sendRequest(message)
-                        : parent.sendRequest(message))
+        return sendMessage(GatewayMessage.newBuilder().setQuery(query)).map(LeaderMessage::getOperationReply);
+    }
+
+    /** As {@link #sendQuery}, for a scan, an assessment, a dry run or a trace. The parent runs few of each at a time. */
+    public Future<OperationReply> queueQuery(ApiRequest request, OperationQuery.Builder query) {
+        ScanQueue queue = query.hasAssessCut() || query.hasAssessRisk() ? cutAssessments : dryRuns;
+        if (query.hasGetDrainProgress() || query.hasListContingencies()) {
+            queue = getScanQueue(query.getGetDrainProgress());
+        }
+        return queue.sendRequest(request.getOwner(), GatewayMessage.newBuilder().setQuery(query))
                 .map(ChangeSender::requireAcceptance)
                 .map(LeaderMessage::getOperationReply);
     }
@@ -118,7 +123,7 @@ public final class ChangeSender {
                 : regionIds.stream()
                         .filter(id -> id.equals(domainId) || id.equals(inventory.findRegionId(domainId)))
                         .toList();
-        return flowScans.computeIfAbsent(askedIds, unused -> new ScanQueue(vertx, parent, 1));
+        return flowScans.computeIfAbsent(askedIds, unused -> new ScanQueue(vertx, parent, 1, true));
     }
 
     public static AuditItem createAuditItem(String action, String subject, String detail) {
@@ -144,6 +149,11 @@ public final class ChangeSender {
     private static Caller.Builder createCaller(ApiRequest request) {
         return request.createCaller(
                 Objects.requireNonNullElseGet(request.findHeader("Idempotency-Key"), ChangeSender::generateKey));
+    }
+
+    private static Caller.Builder createInteriorCaller(ApiRequest request) {
+        Caller.Builder caller = createCaller(request);
+        return caller.setRequestHash(request.computeKeyedHash(caller.getRequestHash()));
     }
 
     private static String generateKey() {

@@ -1,6 +1,7 @@
 package io.bulkhead.gateway.http;
 
 import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.model.SharedUsage;
 import io.bulkhead.protocol.Outcome;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,14 @@ public final class ProblemException extends RuntimeException {
         return new ProblemException(status, new InvalidFieldException(field, value, detail));
     }
 
+    /** Refuses a token that has used its share of the gateway's {@code unit}. */
+    public static ProblemException forUsage(SharedUsage usage, String owner, String unit) {
+        return new ProblemException(
+                429,
+                "the gateway has " + usage.getTotal() + " " + unit + ", " + usage.getAmount(owner)
+                        + " of them for this token");
+    }
+
     /** Translates the parent's rejection of a request. */
     public static ProblemException forOutcome(Outcome outcome) {
         int status = switch (outcome.getCode()) {
@@ -48,6 +57,7 @@ public final class ProblemException extends RuntimeException {
             case REVISION_MISMATCH -> 412;
             case IDEMPOTENCY_KEY_REUSED -> 422;
             case OVERLOADED -> 429;
+            case UNAVAILABLE -> 503;
             case ACCEPTED, UNRECOGNIZED -> 500;
         };
         return outcome.getField().isEmpty()

@@ -1,5 +1,7 @@
 package io.bulkhead.gateway.http;
 
+import io.bulkhead.model.SharedUsage;
+
 /** Bounds the bytes of responses that their clients have not read yet. Any thread may use it. */
 final class ResponseBudget {
     private static final long MAX_BYTES =
@@ -10,24 +12,24 @@ final class ResponseBudget {
 
     private static final int SMALL_RESPONSE_BYTES = 256 << 10;
 
-    private long unwrittenBytes;
+    private final SharedUsage unwrittenBytes = new SharedUsage();
 
     /** Throws 429 if a response of {@code length} bytes does not fit. Below half the limit, one of any length does. */
-    synchronized void requireCapacity(int length) {
+    synchronized void requireCapacity(String owner, int length) {
         long limit = length <= SMALL_RESPONSE_BYTES ? MAX_BYTES_FOR_SMALL_RESPONSE : MAX_BYTES;
-        if (unwrittenBytes + length > limit && unwrittenBytes >= MAX_BYTES / 2) {
-            throw new ProblemException(429, "the gateway has " + unwrittenBytes + " bytes of unread responses");
+        if (!unwrittenBytes.hasRoom(owner, length, limit) && unwrittenBytes.getTotal() >= MAX_BYTES / 2) {
+            throw ProblemException.forUsage(unwrittenBytes, owner, "bytes of unread responses");
         }
     }
 
-    synchronized void reserveBytes(int length, boolean canRefuse) {
+    synchronized void reserveBytes(String owner, int length, boolean canRefuse) {
         if (canRefuse) {
-            requireCapacity(length);
+            requireCapacity(owner, length);
         }
-        unwrittenBytes += length;
+        unwrittenBytes.addAmount(owner, length);
     }
 
-    synchronized void releaseBytes(int length) {
-        unwrittenBytes -= length;
+    synchronized void releaseBytes(String owner, int length) {
+        unwrittenBytes.addAmount(owner, -length);
     }
 }

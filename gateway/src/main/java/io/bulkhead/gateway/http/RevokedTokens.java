@@ -5,26 +5,27 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.GatewayMessage;
-import io.bulkhead.protocol.TokenFingerprints;
+import io.bulkhead.protocol.GatewayRegistry;
+import io.bulkhead.protocol.RegisterGateway;
 import io.bulkhead.protocol.TokenRecord;
 import io.bulkhead.protocol.TokenSet;
 import io.bulkhead.transport.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The gateway's own durable copy of the revocations. A parent that is restored from a backup has lost the later ones, so
- * the gateway keeps refusing those tokens, and revokes them again.
+ * the gateway keeps refusing those tokens, and revokes them again. The file's ID shows the parent whether it is
+ * still the one that the gateway had at the backup.
  */
 public final class RevokedTokens {
     private static final Logger LOG = LoggerFactory.getLogger(RevokedTokens.class);
@@ -34,6 +35,7 @@ public final class RevokedTokens {
     private final ParentLink parent;
     private final Map<ByteString, TokenRecord> tokensByHash = new LinkedHashMap<>();
     private final Set<ByteString> pendingHashes = new HashSet<>();
+    private long fileId;
     private int savedCount;
 
     public RevokedTokens(Path file, String gatewayName, ParentLink parent) throws IOException {
@@ -42,35 +44,39 @@ public final class RevokedTokens {
         this.parent = parent;
         if (Files.exists(file)) {
             try {
-                addRevokedTokens(TokenSet.parseFrom(Files.readAllBytes(file)));
+                TokenSet saved = TokenSet.parseFrom(Files.readAllBytes(file));
+                addRevokedTokens(saved);
+                fileId = saved.getFileId();
             } catch (InvalidProtocolBufferException e) {
                 throw new IOException(file + " is corrupt; copy it from another gateway, or delete it", e);
             }
         }
         savedCount = tokensByHash.size();
+        if (fileId == 0) {
+            saveTokens();
+        }
     }
 
-    /** Saves the revocations that only the parent or its children have, and sends the parent those that it lacks. */
-    public void mergeTokens(TokenSet parentTokens, List<TokenRecord> configuredTokens) {
+    /** Saves the revocations that only the parent has, and sends the parent those that it lacks. */
+    public void mergeTokens(TokenSet parentTokens) {
         addRevokedTokens(parentTokens);
-        Set<Long> lostRevocations = new HashSet<>(parentTokens.getLostRevocationsList());
-        Stream.concat(configuredTokens.stream(), parentTokens.getTokensList().stream())
-                .filter(token -> lostRevocations.contains(TokenFingerprints.computeFingerprint(token)))
-                .forEach(token -> tokensByHash.put(
-                        token.getSecretHash(),
-                        token.toBuilder().setRevoked(true).build()));
         if (savedCount < tokensByHash.size()) {
             saveTokens();
         }
         Map<String, TokenRecord> storedByName =
                 parentTokens.getTokensList().stream().collect(Collectors.toMap(TokenRecord::getName, token -> token));
+        boolean hasLostRevocation = false;
         for (TokenRecord token : tokensByHash.values()) {
             TokenRecord stored = storedByName.get(token.getName());
             boolean isLost = stored == null
                     || (!stored.getRevoked() && stored.getSecretHash().equals(token.getSecretHash()));
+            hasLostRevocation |= isLost;
             if (isLost && pendingHashes.add(token.getSecretHash())) {
                 sendRevocation(token);
             }
+        }
+        if (!hasLostRevocation) {
+            registerFile(parentTokens.getRegistry());
         }
     }
 
@@ -84,18 +90,39 @@ public final class RevokedTokens {
                 .forEach(token -> tokensByHash.put(token.getSecretHash(), token));
     }
 
+    private void registerFile(GatewayRegistry registry) {
+        boolean isRegistered =
+                Long.valueOf(fileId).equals(registry.getFileIdsMap().get(gatewayName))
+                        && !registry.getAwaitedGatewaysList().contains(gatewayName);
+        if (!isRegistered) {
+            parent.sendRequest(GatewayMessage.newBuilder()
+                    .setRegisterGateway(
+                            RegisterGateway.newBuilder().setName(gatewayName).setFileId(fileId)));
+        }
+    }
+
     /** Blocks the event loop, so that the file is durable before the revocation is acknowledged. */
     private void saveTokens() {
+        long id = fileId != 0 ? fileId : new SecureRandom().nextLong(1, Long.MAX_VALUE);
         try {
             PrivateFiles.write(
                     file,
                     TokenSet.newBuilder()
                             .addAllTokens(tokensByHash.values())
+                            .setFileId(id)
                             .build()
                             .toByteArray());
             savedCount = tokensByHash.size();
+            fileId = id;
         } catch (IOException e) {
-            LOG.error("Cannot write {}; a restore of the parent may revive revoked tokens", file, e);
+            // Without its ID, the outdated file vouches for no token.
+            fileId = 0;
+            boolean isDeleted = file.toFile().delete();
+            LOG.error(
+                    "Cannot write {} (deleted: {}); old disks of the parent may revive revoked tokens",
+                    file,
+                    isDeleted,
+                    e);
         }
     }
 
@@ -103,7 +130,7 @@ public final class RevokedTokens {
     private void sendRevocation(TokenRecord token) {
         Caller.Builder caller = Caller.newBuilder()
                 .setAddress(gatewayName)
-                .setIdempotencyKey(TokenFingerprints.computeFingerprint(token))
+                .setIdempotencyKey(token.getSecretHash().asReadOnlyByteBuffer().getLong())
                 .setAuditItem(
                         ChangeSender.createAuditItem("token.revoke", token.getName(), "repeated after a restore"));
         parent.sendRequest(GatewayMessage.newBuilder().setPutToken(token).setCaller(caller))

@@ -5,14 +5,18 @@ import io.bulkhead.deployment.ApiToken;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.protocol.AccessRole;
+import io.bulkhead.protocol.GatewayRegistry;
 import io.bulkhead.protocol.TokenRecord;
 import io.bulkhead.protocol.TokenSet;
 import io.vertx.core.Future;
 import java.time.Clock;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +26,8 @@ public final class Tokens {
     public enum State {
         ACTIVE,
         EXPIRED,
+        /** Older than a restore of the parent, which may have lost its revocation. */
+        SUSPENDED,
         REVOKED
     }
 
@@ -31,6 +37,7 @@ public final class Tokens {
     private final Clock clock;
     private final Map<String, TokenRecord> tokensByName = new TreeMap<>();
     private final Map<ByteString, TokenRecord> tokensByHash = new HashMap<>();
+    private final Set<String> awaitingNames = new HashSet<>();
     private @Nullable TokenSet indexedSet;
 
     public Tokens(List<ApiToken> configuredTokens, ParentLink parent, RevokedTokens revokedTokens, Clock clock) {
@@ -40,12 +47,13 @@ public final class Tokens {
                         .setName(token.name())
                         .setRole(EnumNames.parseName(AccessRole.class, "role", token.role()))
                         .setSecretHash(ByteString.fromHex(token.sha256()))
+                        .setCreatedAtMs(token.createdAtMs())
+                        .setExpiresAtMs(token.expiresAtMs())
                         .build())
                 .toList();
         this.parent = parent;
         this.clock = clock;
-        List<TokenRecord> configured = this.configuredTokens;
-        parent.setTokenListener(stored -> revokedTokens.mergeTokens(stored, configured));
+        parent.setTokenListener(revokedTokens::mergeTokens);
     }
 
     public static ByteString hashSecret(String secret) {
@@ -77,9 +85,17 @@ public final class Tokens {
                 || !current.getSecretHash().equals(token.getSecretHash())) {
             return State.REVOKED;
         }
-        return current.getExpiresAtMs() != 0 && current.getExpiresAtMs() <= clock.millis()
-                ? State.EXPIRED
-                : State.ACTIVE;
+        if (current.getExpiresAtMs() != 0 && current.getExpiresAtMs() <= clock.millis()) {
+            return State.EXPIRED;
+        }
+        return current.getSuspended() ? State.SUSPENDED : State.ACTIVE;
+    }
+
+    /** Returns the gateways whose registration would end the suspension of {@code token}. */
+    List<String> listAwaitedGateways(TokenRecord token) {
+        return awaitingNames.contains(token.getName())
+                ? Objects.requireNonNull(indexedSet).getRegistry().getAwaitedGatewaysList()
+                : List.of();
     }
 
     /** Returns a function that completes once this copy has every change that was acknowledged before this call. */
@@ -96,10 +112,27 @@ public final class Tokens {
         if (indexedSet == null || !storedSet.equals(indexedSet)) {
             tokensByName.clear();
             tokensByHash.clear();
-            configuredTokens.forEach(token -> tokensByName.put(token.getName(), token));
-            storedSet.getTokensList().forEach(token -> tokensByName.put(token.getName(), token));
+            awaitingNames.clear();
+            configuredTokens.forEach(token -> indexConfiguredToken(token, storedSet.getRegistry()));
+            for (TokenRecord token : storedSet.getTokensList()) {
+                tokensByName.put(token.getName(), token);
+                awaitingNames.remove(token.getName());
+            }
             tokensByName.values().forEach(token -> tokensByHash.put(token.getSecretHash(), token));
         }
         indexedSet = storedSet;
+    }
+
+    private void indexConfiguredToken(TokenRecord token, GatewayRegistry registry) {
+        boolean isSuspended = token.getCreatedAtMs() < registry.getSuspendedBeforeMs();
+        boolean isAwaiting = !isSuspended
+                && registry.getAwaitedGatewaysCount() > 0
+                && token.getCreatedAtMs() < registry.getRestoredAtMs();
+        if (isAwaiting) {
+            awaitingNames.add(token.getName());
+        }
+        tokensByName.put(
+                token.getName(),
+                token.toBuilder().setSuspended(isSuspended || isAwaiting).build());
     }
 }

@@ -67,12 +67,12 @@ public final class FlowMirror {
         return sequence;
     }
 
-    /** Returns whether the records after {@code afterSequence} bring a reader at that sequence up to date. */
+    /** Returns whether the records after {@code afterSequence} bring a reader at that sequence up to date. One at 0 may have a part of a copy. */
     public boolean canResume(long afterSequence) {
-        return afterSequence == 0
-                || (afterSequence >= purgedSequence
-                        && afterSequence <= sequence
-                        && !Sequences.isSkipped(gaps, afterSequence));
+        return afterSequence > 0
+                && afterSequence >= purgedSequence
+                && afterSequence <= sequence
+                && !Sequences.isSkipped(gaps, afterSequence);
     }
 
     public int getFlowCount(FlowState state) {

@@ -174,6 +174,15 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
             // The group was restored from a backup, so its feed does not continue the mirror.
             mirror.clear();
         }
+        // A waiting change was authorized by the tokens from before the restore.
+        if (tokenSet != null && leadership.getRestoreTerm() != restoreTerm) {
+            List<PendingRequest> changes = pendingRequests.values().stream()
+                    .filter(pending -> pending.message().hasCaller())
+                    .toList();
+            pendingRequests.values().removeAll(changes);
+            changes.forEach(
+                    change -> change.reply().tryFail(new ParentUnavailableException("the parent group was restored")));
+        }
         leader = connection;
         term = leadership.getTerm();
         restoreTerm = leadership.getRestoreTerm();
@@ -184,7 +193,7 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
         connection.send(GatewayMessage.newBuilder()
                 .setSubscribe(Subscribe.newBuilder().setAfterSequence(mirror.getSequence()))
                 .build());
-        // The revocations that a restore has lost must precede the waiting requests.
+        // The revocations that old disks have lost must precede the waiting requests.
         List<PendingRequest> unanswered = List.copyOf(pendingRequests.values());
         tokenListener.accept(tokenSet);
         unanswered.forEach(pending -> connection.send(pending.message()));

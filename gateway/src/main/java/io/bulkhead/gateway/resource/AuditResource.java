@@ -7,6 +7,7 @@ import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.SharedUsage;
 import io.bulkhead.protocol.AuditItem;
 import io.bulkhead.protocol.AuditPage;
 import io.bulkhead.protocol.AuditRecord;
@@ -40,7 +41,7 @@ public final class AuditResource {
     private record Page(List<Entry> entries, @Nullable String nextCursor) {}
 
     private final ParentLink parent;
-    private int searchCount;
+    private final SharedUsage searches = new SharedUsage();
 
     public AuditResource(ParentLink parent) {
         this.parent = parent;
@@ -52,12 +53,11 @@ public final class AuditResource {
 
     private Future<?> listEntries(ApiRequest request) {
         Search search = new Search(request);
-        if (searchCount >= MAX_SEARCH_COUNT) {
-            throw new ProblemException(
-                    429, "the gateway has " + MAX_SEARCH_COUNT + " reads of the audit log in progress");
+        if (!searches.hasRoom(request.getOwner(), 1, MAX_SEARCH_COUNT)) {
+            throw ProblemException.forUsage(searches, request.getOwner(), "reads of the audit log in progress");
         }
-        searchCount++;
-        return search.readNextPage().andThen(unused -> searchCount--);
+        searches.addAmount(request.getOwner(), 1);
+        return search.readNextPage().andThen(unused -> searches.addAmount(request.getOwner(), -1));
     }
 
     /** One request's scan. The parent sends raw pages; a worker thread decodes and filters them. */

@@ -75,7 +75,7 @@ public final class ContingencyResource {
         long deadlineNs = System.nanoTime() + PAGE_DURATION.toNanos();
         ArrayDeque<Contingency> remaining = new ArrayDeque<>();
         List<Row> rows = new ArrayList<>();
-        return sender.sendQuery(OperationQuery.newBuilder().setListContingencies(true))
+        return sender.queueQuery(request, OperationQuery.newBuilder().setListContingencies(true))
                 .compose(reply -> {
                     reply.getContingencies().getContingenciesList().stream()
                             .limit(riskCount)
@@ -83,7 +83,7 @@ public final class ContingencyResource {
                             .sorted(Comparator.comparing(ContingencyResource::formatCursor))
                             .forEach(
                                     isPlansOnly ? contingency -> rows.add(new Row(contingency, null)) : remaining::add);
-                    return assessRisks(remaining, rows, deadlineNs);
+                    return assessRisks(request, remaining, rows, deadlineNs);
                 })
                 .compose(unused -> describeInteriorRisks(rows))
                 .compose(replies -> request.sendLargeJson(() ->
@@ -95,16 +95,17 @@ public final class ContingencyResource {
         return HexFormat.of().formatHex(contingency.getRisk().toByteArray());
     }
 
-    private Future<Void> assessRisks(ArrayDeque<Contingency> remaining, List<Row> rows, long deadlineNs) {
+    private Future<Void> assessRisks(
+            ApiRequest request, ArrayDeque<Contingency> remaining, List<Row> rows, long deadlineNs) {
         if (remaining.isEmpty() || (!rows.isEmpty() && System.nanoTime() - deadlineNs >= 0)) {
             return Future.succeededFuture();
         }
         Contingency contingency = remaining.remove();
-        return sender.sendQuery(OperationQuery.newBuilder().setAssessRisk(contingency.getRisk()))
+        return sender.queueQuery(request, OperationQuery.newBuilder().setAssessRisk(contingency.getRisk()))
                 .compose(reply -> {
                     rows.add(new Row(
                             contingency, reply.getCut().getUntracedDomainsCount() == 0 ? reply.getCut() : null));
-                    return assessRisks(remaining, rows, deadlineNs);
+                    return assessRisks(request, remaining, rows, deadlineNs);
                 });
     }
 

@@ -112,7 +112,10 @@ public final class DrainResource {
         Future<?> result = domain == null
                 ? setParentDrain(request, target, change)
                 : setInteriorDrain(request, target, domain, change);
-        return result.compose(unused -> request.getResponse().setStatusCode(204).end());
+        return result.mapEmpty()
+                .recover(failure ->
+                        sender.recoverRetry(request, domain != null, failure).mapEmpty())
+                .compose(unused -> request.getResponse().setStatusCode(204).end());
     }
 
     private Future<?> setParentDrain(ApiRequest request, Target target, SetDrain change) {
@@ -139,7 +142,7 @@ public final class DrainResource {
     private Future<?> setRegionDrain(ApiRequest request, RegionDrain drain, AuditItem auditItem) {
         OperationQuery.Builder check = OperationQuery.newBuilder().setCheckRegionDrain(drain);
         return sender.sendQuery(check)
-                .compose(unused -> sender.sendRegionChange(
+                .compose(unused -> sender.sendChange(
                         request,
                         GatewayMessage.newBuilder()
                                 .setCommand(OperationCommand.newBuilder().setSetRegionDrain(drain)),
@@ -203,19 +206,19 @@ public final class DrainResource {
         Target target = Target.parse(request, parent.getInventory());
         String domain = target.domain();
         Future<Supplier<Object>> status =
-                domain == null ? fetchParentStatus(target) : fetchInteriorStatus(target, domain);
+                domain == null ? fetchParentStatus(request, target) : fetchInteriorStatus(request, target, domain);
         // A status can list every flow, so it is built on the worker that encodes it.
         return status.compose(request::sendLargeJson);
     }
 
-    private Future<Supplier<Object>> fetchParentStatus(Target target) {
+    private Future<Supplier<Object>> fetchParentStatus(ApiRequest request, Target target) {
         Scope.Builder scope = Scope.newBuilder().setElement(target.element());
         if (target.region() != null) {
             // Tells the parent which region to ask about a link that it does not know.
             scope.addFootprintsBuilder().setDomain(target.region());
         }
         return checkParentElement(target)
-                .compose(unused -> fetchProgress(scope))
+                .compose(unused -> fetchProgress(request, scope))
                 .map(progress -> {
                     if (!progress.hasDrain()
                             && target.region() != null
@@ -227,13 +230,13 @@ public final class DrainResource {
                 });
     }
 
-    private Future<Supplier<Object>> fetchInteriorStatus(Target target, String domain) {
+    private Future<Supplier<Object>> fetchInteriorStatus(ApiRequest request, Target target, String domain) {
         return fetchFootprint(target, domain).compose(reply -> {
             requireDrained(target, reply.getDrainsCount() > 0);
             Footprint.Builder footprint = Footprint.newBuilder()
                     .setDomain(domain)
                     .addAllLegIds(reply.getFootprint().getLegIdsList());
-            return fetchProgress(Scope.newBuilder().addFootprints(footprint))
+            return fetchProgress(request, Scope.newBuilder().addFootprints(footprint))
                     .map(progress -> () -> createStatus(
                             new DrainView(reply.getDrains(0), domain), progress, isUnsettled(reply, progress)));
         });
@@ -321,8 +324,8 @@ public final class DrainResource {
                 .map(OperationReply::getDrainRevisions);
     }
 
-    private Future<DrainProgress> fetchProgress(Scope.Builder scope) {
-        return sender.sendQuery(OperationQuery.newBuilder().setGetDrainProgress(scope))
+    private Future<DrainProgress> fetchProgress(ApiRequest request, Scope.Builder scope) {
+        return sender.queueQuery(request, OperationQuery.newBuilder().setGetDrainProgress(scope))
                 .map(OperationReply::getDrainProgress);
     }
 }

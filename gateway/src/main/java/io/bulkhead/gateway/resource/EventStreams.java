@@ -11,6 +11,7 @@ import io.bulkhead.gateway.parent.FlowMirror;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.model.SharedUsage;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import io.netty.channel.ChannelOption;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ToLongFunction;
 
 /**
  * Serves Server-Sent Events. A subscriber is only a position in the mirror, so a slow one uses no queue: it skips to
@@ -54,6 +56,7 @@ public final class EventStreams implements FlowMirror.Listener {
     private final FlowMirror mirror;
     private final Tokens tokens;
     private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
+    private final SharedUsage streams = new SharedUsage();
     private int leaderlessTickCount;
 
     public EventStreams(Vertx vertx, ParentLink parent, Tokens tokens) {
@@ -90,16 +93,14 @@ public final class EventStreams implements FlowMirror.Listener {
         long afterSequence = lastEventId != null
                 ? ApiRequest.parseLong("Last-Event-ID", lastEventId, 0, Long.MAX_VALUE)
                 : request.getLongParameter("after", 0, Long.MAX_VALUE, -1);
-        long copySequence = request.getLongParameter("copy_sequence", 0, Long.MAX_VALUE, 0);
         return parent.awaitCurrentMirror()
                 .compose(unused -> request.checkRevocation())
                 .map(unused -> {
-                    if (subscribers.size() >= MAX_SUBSCRIBER_COUNT) {
-                        throw new ProblemException(
-                                429, "the gateway has " + MAX_SUBSCRIBER_COUNT + " event streams open");
+                    if (!streams.hasRoom(request.getOwner(), 1, MAX_SUBSCRIBER_COUNT)) {
+                        throw ProblemException.forUsage(streams, request.getOwner(), "event streams open");
                     }
                     if (!request.getResponse().closed()) {
-                        new Subscriber(request).start(afterSequence, copySequence);
+                        new Subscriber(request).start(afterSequence);
                     }
                     return null;
                 });
@@ -110,13 +111,14 @@ public final class EventStreams implements FlowMirror.Listener {
         subscribers.forEach(leaderlessTickCount > MAX_LEADERLESS_TICK_COUNT ? Subscriber::close : Subscriber::onTick);
     }
 
-    private static Buffer encodeEvents(List<FlowRecord> flows, long resetSequence) {
+    /** {@code getId} returns the ID of an event. */
+    private static Buffer encodeEvents(List<FlowRecord> flows, ToLongFunction<FlowRecord> getId) {
         ByteArrayOutputStream output = new ByteArrayOutputStream(flows.size() * EVENT_BYTES);
         try (JsonGenerator json = Json.MAPPER.createGenerator(output).setRootValueSeparator(null)) {
             for (FlowRecord flow : flows) {
                 RefusalReason reason = FlowView.findReason(flow);
                 FlowHealth health = FlowHealths.computeHealth(flow);
-                json.writeRaw("id: " + flow.getSequence() + "\nevent: flow\ndata: ");
+                json.writeRaw("id: " + getId.applyAsLong(flow) + "\nevent: flow\ndata: ");
                 json.writeStartObject();
                 json.writeNumberField("sequence", flow.getSequence());
                 json.writeStringField("id", flow.getSpec().getId());
@@ -127,9 +129,6 @@ public final class EventStreams implements FlowMirror.Listener {
                 json.writeStringField("health", EnumNames.formatName(health.getLevel()));
                 json.writeStringField("health_cause", FlowHealths.findCauseName(health));
                 json.writeStringField("cause", EnumNames.formatName(flow.getCause()));
-                if (flow.getSequence() < resetSequence) {
-                    json.writeNumberField("copy_sequence", resetSequence);
-                }
                 json.writeEndObject();
                 json.writeRaw("\n\n");
             }
@@ -147,6 +146,9 @@ public final class EventStreams implements FlowMirror.Listener {
         /** The mirror's sequence when a subscriber started without flows. It needs no delete up to there. */
         private long resetSequence;
 
+        /** Until it has every flow, its events have ID 0, so that an interrupted copy starts again. */
+        private boolean isCopying;
+
         private int unwrittenBytes;
         private int blockedTickCount;
 
@@ -155,28 +157,28 @@ public final class EventStreams implements FlowMirror.Listener {
             this.response = request.getResponse();
         }
 
-        /** A negative {@code afterSequence} starts now. {@code copySequence} is the {@code resetSequence} of an earlier stream, or 0. */
-        void start(long afterSequence, long copySequence) {
+        /** A negative {@code afterSequence} starts now. */
+        void start(long afterSequence) {
             ((ConnectionBase) request.getConnection())
                     .channel()
                     .config()
                     .setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
             subscribers.add(this);
-            request.addEndHandler(() -> subscribers.remove(this));
+            streams.addAmount(request.getOwner(), 1);
+            request.addEndHandler(this::unsubscribe);
             response.setChunked(true).putHeader("Content-Type", "text/event-stream");
             if (afterSequence < 0) {
                 sequence = mirror.getSequence();
-                // An ID without data is no event, but lets the client resume if the stream ends before its first one.
-                response.write(": subscribed\nid: " + sequence + "\n\n");
-            } else if (mirror.canResume(Math.max(afterSequence, copySequence))) {
+                // Lets the client resume if the stream ends before a flow changes. Some libraries ignore an ID without
+                // data.
+                response.write(": subscribed\nid: " + sequence + "\nevent: position\ndata: {}\n\n");
+            } else if (mirror.canResume(afterSequence)) {
                 sequence = afterSequence;
-                resetSequence = copySequence;
                 response.write(": subscribed\n\n");
             } else {
-                response.write("id: 0\nevent: reset\ndata: {}\n\n");
-            }
-            if (sequence == 0) {
                 resetSequence = mirror.getSequence();
+                isCopying = true;
+                response.write("id: 0\nevent: reset\ndata: {}\n\n");
             }
             sendEvents();
         }
@@ -185,16 +187,18 @@ public final class EventStreams implements FlowMirror.Listener {
             while (subscribers.contains(this) && unwrittenBytes < MAX_UNWRITTEN_BYTES && isTokenActive()) {
                 List<FlowRecord> flows = mirror.listChanges(sequence, EVENTS_PER_WRITE);
                 if (flows.isEmpty()) {
-                    if (sequence < resetSequence) {
-                        // The ID of the copy's last event may precede a purged delete or a restore, and then cannot
-                        // resume.
-                        sequence = resetSequence;
-                        writeChunk(Buffer.buffer("id: " + sequence + "\n\n"));
-                    }
                     return;
                 }
-                sequence = flows.get(flows.size() - 1).getSequence();
-                writeChunk(encodeEvents(flows, resetSequence));
+                long lastSequence = flows.get(flows.size() - 1).getSequence();
+                sequence = lastSequence;
+                if (!isCopying) {
+                    writeChunk(encodeEvents(flows, FlowRecord::getSequence));
+                    continue;
+                }
+                isCopying = !mirror.listChanges(lastSequence, 1).isEmpty();
+                // The last event's own sequence may precede a purged delete or a restore, and then cannot resume.
+                long lastId = isCopying ? 0 : mirror.getSequence();
+                writeChunk(encodeEvents(flows, flow -> flow.getSequence() == lastSequence ? lastId : 0));
             }
         }
 
@@ -216,7 +220,7 @@ public final class EventStreams implements FlowMirror.Listener {
             } else if (unwrittenBytes == 0) {
                 writeChunk(Buffer.buffer(": keep-alive\n\n"));
             } else if (++blockedTickCount > MAX_BLOCKED_TICK_COUNT) {
-                subscribers.remove(this);
+                unsubscribe();
                 response.reset();
             }
         }
@@ -226,8 +230,14 @@ public final class EventStreams implements FlowMirror.Listener {
             return tokens.getState(request.getToken()) == Tokens.State.ACTIVE;
         }
 
+        private void unsubscribe() {
+            if (subscribers.remove(this)) {
+                streams.addAmount(request.getOwner(), -1);
+            }
+        }
+
         void close() {
-            subscribers.remove(this);
+            unsubscribe();
             response.end();
         }
     }

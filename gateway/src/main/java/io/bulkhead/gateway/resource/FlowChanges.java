@@ -13,6 +13,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecJson;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.model.SharedUsage;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
@@ -55,7 +56,7 @@ public final class FlowChanges {
     private record Batch(List<BatchItem> items, Submit submit) {}
 
     private final ChangeSender sender;
-    private int batchBytesInProgress;
+    private final SharedUsage batchBytes = new SharedUsage();
 
     public FlowChanges(ChangeSender sender) {
         this.sender = sender;
@@ -69,6 +70,14 @@ public final class FlowChanges {
 
     static String formatEntityTag(long revision) {
         return "\"" + revision + "\"";
+    }
+
+    static long parseEntityTag(String ifMatch) {
+        Matcher tag = ENTITY_TAG.matcher(ifMatch);
+        if (!tag.matches()) {
+            throw new InvalidFieldException("If-Match", ifMatch, "must be * or one revision, such as \"42\"");
+        }
+        return Long.parseLong(tag.group(2));
     }
 
     private Future<?> putFlow(ApiRequest request) {
@@ -108,11 +117,7 @@ public final class FlowChanges {
         } else if ("*".equals(ifMatch)) {
             change.setMustExist(true);
         } else if (ifMatch != null) {
-            Matcher tag = ENTITY_TAG.matcher(ifMatch);
-            if (!tag.matches()) {
-                throw new InvalidFieldException("If-Match", ifMatch, "must be * or one revision, such as \"42\"");
-            }
-            long revision = Long.parseLong(tag.group(2));
+            long revision = parseEntityTag(ifMatch);
             if (revision == 0) {
                 // The parent would read it as "only if there is no such flow".
                 throw ProblemException.forField(
@@ -123,18 +128,17 @@ public final class FlowChanges {
     }
 
     private Future<?> submitBatch(ApiRequest request) {
-        if (batchBytesInProgress + request.getBodyLength() > MAX_BATCH_BYTES_IN_PROGRESS) {
-            throw new ProblemException(
-                    429, "the gateway has " + batchBytesInProgress + " bytes of batches in progress");
+        if (!batchBytes.hasRoom(request.getOwner(), request.getBodyLength(), MAX_BATCH_BYTES_IN_PROGRESS)) {
+            throw ProblemException.forUsage(batchBytes, request.getOwner(), "bytes of batches in progress");
         }
         request.requireResponseCapacity();
-        batchBytesInProgress += request.getBodyLength();
+        batchBytes.addAmount(request.getOwner(), request.getBodyLength());
         return request.runOnWorker(() -> parseBatch(request.parseObject("requests", "dry_run")))
                 .compose(batch -> sender.submitFlowChanges(request, batch.submit())
                         .<Supplier<Object>>map(
                                 (List<Outcome> outcomes) -> () -> mergeResults(batch, outcomes.iterator())))
                 // Before the response, so that a client that does not read it holds up no other.
-                .andThen(unused -> batchBytesInProgress -= request.getBodyLength())
+                .andThen(unused -> batchBytes.addAmount(request.getOwner(), -request.getBodyLength()))
                 .compose(request::sendLargeJson);
     }
 

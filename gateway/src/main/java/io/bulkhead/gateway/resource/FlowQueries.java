@@ -7,6 +7,7 @@ import io.bulkhead.gateway.parent.FlowMirror;
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.gateway.parent.ScanQueue;
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.RefusalReason;
@@ -20,6 +21,7 @@ import io.vertx.core.Vertx;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,8 @@ public final class FlowQueries {
     private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]{1,3})?)(ms|s|m)");
 
     private record Page(List<FlowView> flows, @Nullable String nextCursor, long sequence) {}
+
+    private record Export(List<FlowSpec> flows, long sequence) {}
 
     private record History(String id, List<HistoryEntry> entries) {}
 
@@ -57,13 +61,14 @@ public final class FlowQueries {
         this.parent = parent;
         this.mirror = parent.getMirror();
         this.waiters = new FlowWaiters(vertx);
-        this.historyScans = new ScanQueue(vertx, parent, MAX_HISTORY_REQUEST_COUNT);
+        this.historyScans = new ScanQueue(vertx, parent, MAX_HISTORY_REQUEST_COUNT, true);
         mirror.addListener(waiters);
     }
 
     public void bindOperations(ApiRouter router) {
         router.bindOperation("getFlow", this::getFlow);
         router.bindOperation("listFlows", this::listFlows);
+        router.bindOperation("exportFlows", this::exportFlows);
         router.bindOperation("getFlowHistory", this::getFlowHistory);
     }
 
@@ -114,13 +119,29 @@ public final class FlowQueries {
         });
     }
 
+    /** Pages would lack a flow that is put again under an earlier ID between two of them. */
+    private Future<?> exportFlows(ApiRequest request) {
+        request.requireResponseCapacity();
+        return parent.awaitCurrentMirror().compose(unused -> {
+            // Importing a pending delete would revive the flow.
+            Predicate<FlowRecord> filter = FlowFilter.parseFilter(request, parent.getInventory())
+                    .and(flow -> !flow.getDeleteRequested() || flow.getState() == FlowState.DELETED);
+            List<FlowRecord> flows = mirror.listFlows("", filter, Integer.MAX_VALUE);
+            long sequence = mirror.getSequence();
+            return request.sendLargeJson(
+                    () -> new Export(flows.stream().map(FlowRecord::getSpec).toList(), sequence));
+        });
+    }
+
     private Future<?> getFlowHistory(ApiRequest request) {
         String id = request.getPathId("id");
         return parent.awaitCurrentMirror().compose(unused -> {
             String source = requireFlow(id).getSpec().getSource();
             return historyScans
-                    .sendRequest(GatewayMessage.newBuilder()
-                            .setGetHistory(GetHistory.newBuilder().setFlowId(id)))
+                    .sendRequest(
+                            request.getOwner(),
+                            GatewayMessage.newBuilder()
+                                    .setGetHistory(GetHistory.newBuilder().setFlowId(id)))
                     .map(reply -> reply.getFlowHistory().getEntriesList().stream()
                             .map(entry -> describeEntry(source, entry))
                             .toList())

@@ -100,6 +100,10 @@ public final class NetworkResource {
                 .setDomain(domain)
                 .setQuarantined(quarantined)
                 .setReason(reason);
+        String ifMatch = request.findHeader("If-Match");
+        if (ifMatch != null && !ifMatch.equals("*")) {
+            change.setExpectedRevision(FlowChanges.parseEntityTag(ifMatch));
+        }
         return sender.sendChange(
                         request,
                         GatewayMessage.newBuilder().setSetQuarantine(change),

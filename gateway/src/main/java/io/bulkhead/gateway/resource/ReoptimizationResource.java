@@ -46,10 +46,13 @@ public final class ReoptimizationResource {
 
     private Future<?> reoptimizeFlows(ApiRequest request) {
         RequestObject body = request.parseObject("flows", "all");
-        if (body.getFlag("all") == body.hasField("flows")) {
-            throw body.createError("flows", "must be present unless all is true, and absent if it is");
+        // Generated clients send an empty array for an absent one.
+        boolean hasFlows = body.hasField("flows")
+                && !(body.getNode("flows").isArray() && body.getNode("flows").isEmpty());
+        if (body.getFlag("all") == hasFlows) {
+            throw body.createError("flows", "must name flows unless all is true, and none if it is");
         }
-        List<String> ids = body.hasField("flows") ? parseFlowIds(body) : List.of();
+        List<String> ids = hasFlows ? parseFlowIds(body) : List.of();
         return sender.sendChange(
                         request,
                         GatewayMessage.newBuilder()
@@ -59,20 +62,13 @@ public final class ReoptimizationResource {
                                 "flow.reoptimize",
                                 ids.size() == 1 ? ids.get(0) : "",
                                 ids.isEmpty() ? "all flows" : String.join(" ", ids)))
-                .compose(reply -> {
-                    ReoptimizationProgress stored = reply.getOperationReply().getReoptimization();
-                    // A reply that release 0.3.0 stored has no progress.
-                    return reply.hasOperationReply()
-                            ? Future.succeededFuture(new Progress(stored, stored.getTerm()))
-                            : fetchProgress();
-                })
-                .compose(progress -> request.sendJson(202, progress));
+                .map(reply -> reply.getOperationReply().getReoptimization())
+                .compose(progress -> request.sendJson(202, new Progress(progress, progress.getTerm())));
     }
 
     private static List<String> parseFlowIds(RequestObject body) {
         JsonNode ids = body.getNode("flows");
         if (!ids.isArray()
-                || ids.isEmpty()
                 || ids.size() > MAX_NAMED_FLOW_COUNT
                 || !ids.valueStream().allMatch(JsonNode::isTextual)) {
             throw body.createError("flows", "must be an array of 1 to " + MAX_NAMED_FLOW_COUNT + " flow IDs");

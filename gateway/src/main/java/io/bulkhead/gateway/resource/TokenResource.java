@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates, lists and revokes tokens. A secret exists only in the response that creates it. */
 public final class TokenResource {
-    private static final long DEFAULT_LIFETIME_SECONDS = Duration.ofDays(90).toSeconds();
     private static final long MAX_LIFETIME_SECONDS = Duration.ofDays(3_650).toSeconds();
 
     private record Token(
@@ -51,6 +50,7 @@ public final class TokenResource {
         router.bindOperation("getCaller", request -> request.sendJson(200, describeToken(request.getToken())));
         router.bindOperation("listTokens", this::listTokens);
         router.bindOperation("createToken", this::createToken);
+        router.bindOperation("resumeToken", this::resumeToken);
         router.bindOperation("revokeToken", this::revokeToken);
     }
 
@@ -67,7 +67,7 @@ public final class TokenResource {
         AccessRole role = EnumNames.parseName(AccessRole.class, "role", body.getText("role"));
         long lifetimeSeconds = body.hasField("lifetime_seconds")
                 ? body.getLong("lifetime_seconds", 1, MAX_LIFETIME_SECONDS)
-                : DEFAULT_LIFETIME_SECONDS;
+                : ApiToken.DEFAULT_LIFETIME.toSeconds();
         // The parent checks this too, but does not know the tokens of the configuration.
         if (tokens.findByName(name) != null) {
             throw createNameConflict(name);
@@ -106,18 +106,30 @@ public final class TokenResource {
             throw ProblemException.forField(409, "name", name, "is the caller's own token; use another admin token");
         }
         return parent.awaitCurrentMirror()
-                .compose(unused -> {
-                    TokenRecord token = tokens.findByName(name);
-                    if (token == null) {
-                        throw ProblemException.forField(404, "name", name, "no such token");
-                    }
-                    return sender.sendChange(
-                            request,
-                            GatewayMessage.newBuilder()
-                                    .setPutToken(token.toBuilder().setRevoked(true)),
-                            ChangeSender.createAuditItem("token.revoke", name, ""));
-                })
+                .compose(unused -> sender.sendChange(
+                        request,
+                        GatewayMessage.newBuilder()
+                                .setPutToken(requireToken(name).toBuilder().setRevoked(true)),
+                        ChangeSender.createAuditItem("token.revoke", name, "")))
                 .compose(unused -> request.getResponse().setStatusCode(204).end());
+    }
+
+    private Future<?> resumeToken(ApiRequest request) {
+        String name = request.getPathId("name");
+        return parent.awaitCurrentMirror()
+                .compose(unused -> sender.sendChange(
+                        request,
+                        GatewayMessage.newBuilder().setResumeToken(requireToken(name)),
+                        ChangeSender.createAuditItem("token.resume", name, "")))
+                .compose(unused -> request.getResponse().setStatusCode(204).end());
+    }
+
+    private TokenRecord requireToken(String name) {
+        TokenRecord token = tokens.findByName(name);
+        if (token == null) {
+            throw ProblemException.forField(404, "name", name, "no such token");
+        }
+        return token;
     }
 
     private Token describeToken(TokenRecord token) {

@@ -7,6 +7,7 @@ import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.Site;
 import io.bulkhead.model.network.LinkCapacities;
+import io.bulkhead.protocol.DomainRevisions;
 import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.Overview;
@@ -24,7 +25,8 @@ record TopologyView(List<Domain> domains, List<Link> boundaryLinks) {
             @Nullable String region,
             TrustState state,
             boolean drained,
-            List<Evidence> evidence) {}
+            List<Evidence> evidence,
+            long revision) {}
 
     record Evidence(String kind, String detail, long observedAtMs) {}
 
@@ -92,7 +94,14 @@ record TopologyView(List<Domain> domains, List<Link> boundaryLinks) {
         List<Evidence> evidence = status.getEvidenceList().stream()
                 .map(item -> new Evidence(item.getKind(), item.getDetail(), item.getObservedAtMs()))
                 .toList();
-        return new Domain(id, kind, region, status.getState(), status.getDrained(), evidence);
+        return new Domain(
+                id,
+                kind,
+                region,
+                status.getState(),
+                status.getDrained(),
+                evidence,
+                DomainRevisions.computeRevision(status));
     }
 
     private static Link describeLink(BoundaryLink link, LinkStatus status, InventoryIndex index) {

@@ -49,7 +49,7 @@ public final class TraceResource {
 
     private Future<?> traceFlow(ApiRequest request) {
         String id = request.getPathId("id");
-        return sender.sendQuery(OperationQuery.newBuilder().setProbeFlow(id))
+        return sender.queueQuery(request, OperationQuery.newBuilder().setProbeFlow(id))
                 .map(OperationReply::getProbes)
                 .compose(probes -> collectResults(probes.getPathsCount(), index -> tracePath(probes, index)))
                 .compose(paths -> request.sendJson(200, new Trace(id, paths)));

@@ -53,7 +53,7 @@ public final class WhatIfResource {
 
     private Future<?> tryFlow(ApiRequest request) {
         FlowSpec spec = FlowChanges.parseSpec(request.getPathId("id"), request.parseBody());
-        return sender.sendQuery(OperationQuery.newBuilder().setPlaceFlow(spec))
+        return sender.queueQuery(request, OperationQuery.newBuilder().setPlaceFlow(spec))
                 .compose(reply -> request.sendJson(200, describePlacement(spec, reply.getPlacement())));
     }
 
@@ -91,7 +91,7 @@ public final class WhatIfResource {
                     "cannot be assessed in a network with regions; only a region or a link between regions can");
         }
         return createQuery(target, inventory)
-                .compose(sender::sendQuery)
+                .compose(query -> sender.queueQuery(request, query))
                 .map(reply -> requireTracedPaths(reply.getCut()))
                 .compose(cut -> request.sendLargeJson(() -> new CutView(
                         sortIds(cut.getReroutedFlowsList()),

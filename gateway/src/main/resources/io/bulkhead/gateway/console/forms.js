@@ -15,17 +15,6 @@ export function getDrainPath({ kind, id, domain }) {
   return `/v1/drains/${kind}/${encodeURIComponent(id)}${domain ? `?${new URLSearchParams({ domain })}` : ""}`;
 }
 
-/** Evidence whose time differs by no more is the same evidence. */
-const MAX_EVIDENCE_CORRECTION_MS = 5;
-
-const summarizeTrust = ({ state, evidence }) => JSON.stringify([state, evidence.map(({ kind, detail }) => [kind, detail])]);
-
-const hasSameTrust = (domain, shownDomain) =>
-  summarizeTrust(domain) === summarizeTrust(shownDomain) &&
-  domain.evidence.every(
-    (item, index) => Math.abs(item.observed_at_ms - shownDomain.evidence[index].observed_at_ms) <= MAX_EVIDENCE_CORRECTION_MS,
-  );
-
 /** Unlike the topology, this listing has the domains inside regions. */
 export const fetchDomain = async (id) => requireById((await getJson("/v1/domains")).domains, id);
 
@@ -123,13 +112,9 @@ export const FORMS = {
     title: "Release",
     hint: "Lifts the quarantine, and clears the domain's suspicion and evidence.",
     fields: [{ name: "domain", label: "Domain", readOnly: true }],
-    async check({ domain, shownDomain }) {
-      if (!hasSameTrust(await fetchDomain(domain), shownDomain)) {
-        throw new Error("The domain has changed since it was shown. Cancel, and check it again.");
-      }
-    },
-    async submit({ domain }, sendChange) {
-      await sendChange("DELETE", getQuarantinePath(domain));
+    conflictMessage: "The domain has changed since it was shown. Cancel, and check it again.",
+    async submit({ domain, shownDomain }, sendChange) {
+      await sendChange("DELETE", getQuarantinePath(domain), undefined, { "If-Match": `"${shownDomain.revision}"` });
     },
   },
 };

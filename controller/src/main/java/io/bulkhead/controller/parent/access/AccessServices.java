@@ -37,12 +37,12 @@ public final class AccessServices {
     private static final LeaderMessage TOKEN_REVOKED = createReply(Outcome.newBuilder()
             .setCode(Outcome.Code.TOKEN_REVOKED)
             .setField("Authorization")
-            .setDetail("the token is revoked")
+            .setDetail("the token is revoked or suspended")
             .build());
 
     private static final Outcome REPLIES_FULL = Outcome.newBuilder()
             .setCode(Outcome.Code.OVERLOADED)
-            .setDetail("the replies to the changes of the last " + ReplyCache.RETENTION_MS / 60_000
+            .setDetail("the replies to this token's changes of the last " + ReplyCache.RETENTION_MS / 60_000
                     + " minutes have reached their size limit")
             .build();
 
@@ -99,6 +99,7 @@ public final class AccessServices {
         writer.accept(AccessTable.RESTORE_TERM.createWrite(0, UInt64Value.of(term)));
         // The term is the time of the restore in microseconds, so it exceeds every lost sequence and alarm ID.
         auditLog.skipSequences(term);
+        tokens.suspendTokens(term / 1_000);
         auditLog.appendChange(AuditRecord.newBuilder()
                 .setTimeMs(environment.getWallTimeMs())
                 .addItems(AuditItem.newBuilder()
@@ -127,12 +128,16 @@ public final class AccessServices {
         }
         Caller caller = request.getCaller();
         // Before the stored reply, which a revoked token may not read either.
-        if (tokens.isRevoked(caller.getName())) {
+        if (tokens.isRevokedOrSuspended(caller.getName())) {
             return TOKEN_REVOKED;
         }
         LeaderMessage earlierReply = replies.findReply(caller);
         if (earlierReply != null) {
             return earlierReply;
+        }
+        if (request.getFindReply()) {
+            return createReply(
+                    Outcome.newBuilder().setCode(Outcome.Code.NOT_FOUND).build());
         }
         replies.evictExpiredReplies();
         if (!replies.hasCapacityFor(request)) {
@@ -148,24 +153,17 @@ public final class AccessServices {
         return reply;
     }
 
+    /** Returns the conditions of this class's own tables that should have an alarm. */
+    public List<Alarm> listConditions() {
+        return replies.listConditions();
+    }
+
     public TokenSet getTokenSet() {
         return tokens.getTokenSet();
     }
 
     private void broadcastTokenSet() {
         broadcaster.accept(LeaderMessage.newBuilder().setTokenSet(getTokenSet()).build());
-    }
-
-    /** Returns the fingerprints of the revoked tokens. Later calls only append to the list. */
-    public List<Long> getRevocations() {
-        return tokens.getRevocations();
-    }
-
-    /** Tells the gateways of the revocations that a child keeps and the log has lost, so that they repeat them. */
-    public void addChildRevocations(int child, List<Long> fingerprints) {
-        if (tokens.setChildRevocations(child, fingerprints)) {
-            broadcastTokenSet();
-        }
     }
 
     /** Adds a record that the change feed publishes to its flow's history. */
@@ -192,6 +190,15 @@ public final class AccessServices {
         switch (request.getBodyCase()) {
             case PUT_TOKEN -> {
                 reply.setOutcome(tokens.putToken(request.getPutToken()));
+                broadcastTokenSet();
+            }
+            case RESUME_TOKEN -> {
+                reply.setOutcome(tokens.resumeToken(request.getResumeToken()));
+                broadcastTokenSet();
+            }
+            case REGISTER_GATEWAY -> {
+                tokens.registerGateway(request.getRegisterGateway());
+                reply.setOutcome(Outcome.getDefaultInstance());
                 broadcastTokenSet();
             }
             case ACCESS_FAILURE -> {
@@ -222,6 +229,7 @@ public final class AccessServices {
     private void updateAlarms() {
         long timeNs = environment.getTimeNs();
         nextAlarmTimeNs = timeNs + ALARM_INTERVAL_NS;
+        replies.evictExpiredReplies();
         List<Alarm> conditions = conditionSupplier.get();
         alarms.raiseAlarms(conditions, environment.getWallTimeMs());
         if (timeNs - firstClearTimeNs >= 0) {

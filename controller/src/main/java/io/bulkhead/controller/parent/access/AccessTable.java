@@ -22,7 +22,9 @@ enum AccessTable {
     RESTORE_TERM(22),
 
     /** FlowHistoryChanges, in the order of their keys. */
-    HISTORY_CHANGES(23);
+    HISTORY_CHANGES(23),
+    /** The GatewayRegistry, under key 0. */
+    GATEWAYS(24);
 
     /** An estimate of the memory that an entry takes beside its value, for size limits. */
     static final int ENTRY_OVERHEAD_BYTES = 64;

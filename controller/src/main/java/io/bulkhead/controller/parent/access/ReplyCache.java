@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent.access;
 
+import io.bulkhead.model.SharedUsage;
+import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
@@ -9,6 +11,7 @@ import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -18,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The replies to recent changes, by idempotency key. Without them, an attempt that a paused gateway delivers late
  * would undo the client's later changes, and the retry of a conditional change would fail on its own success.
  *
- * <p>No reply is evicted within {@link #RETENTION_MS}. A full cache has new requests refused instead.
+ * <p>No reply is evicted within {@link #RETENTION_MS}. A token that has used its share has new requests refused instead.
  */
 final class ReplyCache {
 
@@ -45,7 +48,7 @@ final class ReplyCache {
     private final LongSupplier timeNsSupplier;
     private final long clockOffsetMs;
     private final Long2ObjectLinkedOpenHashMap<StoredReply> replies = new Long2ObjectLinkedOpenHashMap<>();
-    private long byteCount;
+    private final SharedUsage bytes = new SharedUsage();
     private long lastSequence;
 
     /** @param minBytes the size below which replies stay after their retention time */
@@ -76,10 +79,23 @@ final class ReplyCache {
 
     boolean hasCapacityFor(GatewayMessage request) {
         int changeCount = request.getSubmit().getChangesCount();
-        return byteCount
+        return bytes.getCharge(request.getCaller().getName())
                 < MAX_BATCH_BYTES
                         + (changeCount <= 1 ? RESERVED_BYTES : 0)
                         + (request.hasSubmit() ? 0 : RESERVED_BYTES);
+    }
+
+    /** Returns an alarm's condition for each token whose batches are refused. */
+    List<Alarm> listConditions() {
+        return bytes.getOwners().stream()
+                .filter(owner -> bytes.getCharge(owner) >= MAX_BATCH_BYTES)
+                .map(owner -> Alarm.newBuilder()
+                        .setKind("reply_limit_reached")
+                        .setSubject(owner)
+                        .setDetail("the replies to this token's changes of the last " + RETENTION_MS / 60_000
+                                + " minutes fill its share, so its batches get 429")
+                        .build())
+                .toList();
     }
 
     void addReply(Caller caller, LeaderMessage reply) {
@@ -87,6 +103,7 @@ final class ReplyCache {
         StoredReply stored = ReplyCodec.encodeReply(reply)
                 .setStoredAtMs(getTimeMs())
                 .setSequence(lastSequence + 1)
+                .setOwner(caller.getName())
                 .setRequestHash(caller.getRequestHash())
                 .build();
         indexReply(caller.getIdempotencyKey(), stored);
@@ -96,10 +113,11 @@ final class ReplyCache {
     /** Must precede {@link #hasCapacityFor}. */
     void evictExpiredReplies() {
         for (int evictionCount = 0;
-                evictionCount < MAX_EVICTIONS_PER_REQUEST && byteCount > minBytes && isOldestExpired();
+                evictionCount < MAX_EVICTIONS_PER_REQUEST && bytes.getTotal() > minBytes && isOldestExpired();
                 evictionCount++) {
             writer.accept(AccessTable.REPLIES.createWrite(replies.firstLongKey(), null));
-            byteCount -= getSize(replies.removeFirst());
+            StoredReply evicted = replies.removeFirst();
+            bytes.addAmount(evicted.getOwner(), -getSize(evicted));
         }
     }
 
@@ -113,7 +131,7 @@ final class ReplyCache {
 
     private void indexReply(long key, StoredReply stored) {
         replies.put(key, stored);
-        byteCount += getSize(stored);
+        bytes.addAmount(stored.getOwner(), getSize(stored));
         lastSequence = stored.getSequence();
     }
 

@@ -5,6 +5,7 @@ import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.StoredReply;
 import io.bulkhead.protocol.SubmitReply;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Encodes a reply for the store. An accepted change takes one byte if its revision is near that of the change before. */
@@ -13,7 +14,7 @@ final class ReplyCodec {
 
     static StoredReply.Builder encodeReply(LeaderMessage reply) {
         StoredReply.Builder stored = StoredReply.newBuilder();
-        if (!reply.hasSubmitReply()) {
+        if (reply.getSubmitReply().getOutcomesCount() == 0) {
             return stored.setReply(reply.toByteString());
         }
         Map<Outcome, Integer> rejectionIndexes = new LinkedHashMap<>();
@@ -27,10 +28,7 @@ final class ReplyCodec {
                         2L * rejectionIndexes.computeIfAbsent(outcome, unused -> rejectionIndexes.size()) + 1);
             }
         }
-        return stored.setReply(LeaderMessage.newBuilder()
-                .setSubmitReply(SubmitReply.newBuilder().addAllOutcomes(rejectionIndexes.keySet()))
-                .build()
-                .toByteString());
+        return stored.setRejections(RejectionCodec.encodeRejections(rejectionIndexes.keySet()));
     }
 
     static LeaderMessage decodeReply(StoredReply stored) {
@@ -38,6 +36,9 @@ final class ReplyCodec {
         if (stored.getOutcomeCodesCount() == 0) {
             return message;
         }
+        List<Outcome> rejections = message.hasSubmitReply()
+                ? message.getSubmitReply().getOutcomesList()
+                : RejectionCodec.decodeRejections(stored.getRejections());
         SubmitReply.Builder reply = SubmitReply.newBuilder();
         long revision = 0;
         for (long code : stored.getOutcomeCodesList()) {
@@ -45,7 +46,7 @@ final class ReplyCodec {
                 revision += code / 2;
                 reply.addOutcomes(Outcome.newBuilder().setRevision(revision));
             } else {
-                reply.addOutcomes(message.getSubmitReply().getOutcomes((int) (code / 2)));
+                reply.addOutcomes(rejections.get((int) (code / 2)));
             }
         }
         return LeaderMessage.newBuilder().setSubmitReply(reply).build();

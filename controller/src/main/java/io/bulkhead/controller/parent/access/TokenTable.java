@@ -1,16 +1,16 @@
 package io.bulkhead.controller.parent.access;
 
+import com.google.protobuf.ByteString;
+import io.bulkhead.protocol.GatewayRegistry;
 import io.bulkhead.protocol.Outcome;
-import io.bulkhead.protocol.TokenFingerprints;
+import io.bulkhead.protocol.RegisterGateway;
 import io.bulkhead.protocol.TokenRecord;
 import io.bulkhead.protocol.TokenSet;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -25,11 +25,7 @@ final class TokenTable {
     private final Consumer<Write> writer;
     private final Map<String, Entry> entriesByName = new TreeMap<>();
 
-    /** The fingerprints of the revoked entries. It only grows. */
-    private final List<Long> revocations = new ArrayList<>();
-
-    /** By child: the fingerprints in its Hello that were not in {@link #revocations}. */
-    private final Map<Integer, Set<Long>> lostRevocations = new TreeMap<>();
+    private GatewayRegistry registry;
 
     TokenTable(StoreContents contents, Consumer<Write> writer) {
         this.writer = writer;
@@ -37,7 +33,9 @@ final class TokenTable {
             TokenRecord token = AccessTable.TOKENS.parseValue(TokenRecord.parser(), bytes);
             entriesByName.put(token.getName(), new Entry(key, token));
         });
-        entriesByName.values().forEach(entry -> indexRevocation(entry.token()));
+        registry = AccessTable.GATEWAYS.parseValue(
+                GatewayRegistry.parser(),
+                AccessTable.GATEWAYS.getEntries(contents).getOrDefault(0, ByteString.EMPTY));
     }
 
     /** Adds a token under a new name, or revokes one. A revocation is final. */
@@ -49,45 +47,70 @@ final class TokenTable {
         if (!token.getRevoked() && entriesByName.size() >= MAX_TOKEN_COUNT) {
             return createRejection(Outcome.Code.INVALID, token, "exceeds the limit of " + MAX_TOKEN_COUNT + " tokens");
         }
-        long key = stored == null ? entriesByName.size() : stored.key();
-        entriesByName.put(token.getName(), new Entry(key, token));
-        writer.accept(AccessTable.TOKENS.createWrite(key, token));
-        if (stored == null || !stored.token().equals(token)) {
-            indexRevocation(token);
-        }
+        storeToken(token);
         return Outcome.getDefaultInstance();
     }
 
-    private void indexRevocation(TokenRecord token) {
-        if (token.getRevoked()) {
-            revocations.add(TokenFingerprints.computeFingerprint(token));
+    /** {@code token} may be one of a gateway's configuration, which is stored from then on. */
+    Outcome resumeToken(TokenRecord token) {
+        Entry stored = entriesByName.get(token.getName());
+        if (stored != null && stored.token().getRevoked()) {
+            return createRejection(Outcome.Code.ALREADY_EXISTS, token, "is revoked");
         }
+        storeToken((stored == null ? token : stored.token())
+                .toBuilder().clearSuspended().build());
+        return Outcome.getDefaultInstance();
     }
 
-    List<Long> getRevocations() {
-        return Collections.unmodifiableList(revocations);
+    /** Follows a restore, which may have lost the revocation of any token. */
+    void suspendTokens(long restoredAtMs) {
+        for (Entry entry : List.copyOf(entriesByName.values())) {
+            if (!entry.token().getRevoked()) {
+                storeToken(entry.token().toBuilder().setSuspended(true).build());
+            }
+        }
+        GatewayRegistry.Builder next = registry.toBuilder();
+        if (registry.getAwaitedGatewaysCount() > 0) {
+            next.setSuspendedBeforeMs(registry.getRestoredAtMs());
+        }
+        storeRegistry(next.setRestoredAtMs(restoredAtMs)
+                .clearAwaitedGateways()
+                .addAllAwaitedGateways(new TreeSet<>(registry.getFileIdsMap().keySet())));
     }
 
-    /** Takes the fingerprints that {@code child} keeps, and returns whether the token set has changed. */
-    boolean setChildRevocations(int child, List<Long> fingerprints) {
-        Set<Long> lost =
-                new TreeSet<>(fingerprints.subList(0, Math.min(fingerprints.size(), TokenFingerprints.MAX_COUNT)));
-        revocations.forEach(lost::remove);
-        // Only a child's first report counts, so a lying child cannot make the parent send token sets at will.
-        return !lost.isEmpty() && lostRevocations.putIfAbsent(child, lost) == null;
+    void registerGateway(RegisterGateway gateway) {
+        GatewayRegistry.Builder next = registry.toBuilder().putFileIds(gateway.getName(), gateway.getFileId());
+        List<String> awaited = new ArrayList<>(registry.getAwaitedGatewaysList());
+        boolean hasSameFile =
+                gateway.getFileId() != 0 && gateway.getFileId() == registry.getFileIdsOrDefault(gateway.getName(), 0);
+        if (awaited.remove(gateway.getName()) && !hasSameFile) {
+            next.setSuspendedBeforeMs(registry.getRestoredAtMs());
+            awaited.clear();
+        }
+        storeRegistry(next.clearAwaitedGateways().addAllAwaitedGateways(awaited));
     }
 
-    boolean isRevoked(String name) {
+    boolean isRevokedOrSuspended(String name) {
         Entry entry = entriesByName.get(name);
-        return entry != null && entry.token().getRevoked();
+        return entry != null && (entry.token().getRevoked() || entry.token().getSuspended());
     }
 
     TokenSet getTokenSet() {
-        TokenSet.Builder tokenSet = TokenSet.newBuilder();
+        TokenSet.Builder tokenSet = TokenSet.newBuilder().setRegistry(registry);
         entriesByName.values().forEach(entry -> tokenSet.addTokens(entry.token()));
-        return tokenSet.addAllLostRevocations(new TreeSet<>(
-                        lostRevocations.values().stream().flatMap(Set::stream).toList()))
-                .build();
+        return tokenSet.build();
+    }
+
+    private void storeToken(TokenRecord token) {
+        Entry stored = entriesByName.get(token.getName());
+        long key = stored == null ? entriesByName.size() : stored.key();
+        entriesByName.put(token.getName(), new Entry(key, token));
+        writer.accept(AccessTable.TOKENS.createWrite(key, token));
+    }
+
+    private void storeRegistry(GatewayRegistry.Builder next) {
+        registry = next.build();
+        writer.accept(AccessTable.GATEWAYS.createWrite(0, registry));
     }
 
     private static Outcome createRejection(Outcome.Code code, TokenRecord token, String detail) {

@@ -5,10 +5,13 @@ import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.access.AccessServices;
 import io.bulkhead.controller.parent.operations.Operations;
 import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.model.DomainEntry;
 import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Leadership;
+import io.bulkhead.protocol.MemberStatus;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Overview;
 import io.bulkhead.protocol.SequenceReply;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Serves the gateways. Every reply waits for a commit, so it is neither lost in a failover nor from a deposed leader. */
 public final class GatewaySessions implements PeerHandler<GatewayMessage, LeaderMessage> {
@@ -33,8 +37,6 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
     private final Consumer<SetQuarantine> quarantines;
     private final AccessServices access;
     private final Set<Connection<LeaderMessage>> connections = new LinkedHashSet<>();
-    private final Set<Connection<LeaderMessage>> waitingConnections = new LinkedHashSet<>();
-    private boolean isOpen = true;
 
     public GatewaySessions(
             Environment environment,
@@ -60,7 +62,7 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
                 environment,
                 batch::add,
                 this::broadcast,
-                () -> overviews.get().getAlarmsList());
+                () -> createOverview().getAlarmsList());
     }
 
     public AccessServices getAccess() {
@@ -69,24 +71,6 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
 
     @Override
     public void onConnected(Connection<LeaderMessage> connection, String peerName) {
-        waitingConnections.add(connection);
-        if (isOpen) {
-            openSessions();
-        }
-    }
-
-    /** Makes gateways wait for {@link #openSessions}. */
-    public void deferSessions() {
-        isOpen = false;
-    }
-
-    public void openSessions() {
-        isOpen = true;
-        waitingConnections.forEach(this::openSession);
-        waitingConnections.clear();
-    }
-
-    private void openSession(Connection<LeaderMessage> connection) {
         connections.add(connection);
         Leadership leadership = Leadership.newBuilder()
                 .setTerm(term)
@@ -119,7 +103,6 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
     @Override
     public void onDisconnected(Connection<LeaderMessage> connection) {
         connections.remove(connection);
-        waitingConnections.remove(connection);
         feed.unsubscribe(connection);
     }
 
@@ -144,7 +127,7 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
                 }
             }
             case GET_INGRESS_USAGE -> reply.setIngressUsage(requests.getIngressUsage());
-            case GET_OVERVIEW -> reply.setOverview(overviews.get());
+            case GET_OVERVIEW -> reply.setOverview(createOverview());
             case SET_QUARANTINE -> reply.setOutcome(setQuarantine(message.getSetQuarantine()));
             default ->
                 reply.setOutcome(RequestHandler.buildError(
@@ -153,13 +136,31 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
         return reply.build();
     }
 
+    private Overview createOverview() {
+        return overviews.get().toBuilder().addAllAlarms(access.listConditions()).build();
+    }
+
     private Outcome setQuarantine(SetQuarantine request) {
         if (topology.findDomain(request.getDomain()) == null
                 && topology.findOwner(request.getDomain()) == BoundaryTopology.NO_DOMAIN) {
             return RequestHandler.buildError(
                     Outcome.Code.NOT_FOUND, "domain", request.getDomain(), "is not a known domain");
         }
+        if (request.hasExpectedRevision()) {
+            return ReleaseCondition.applyIfMet(request, findStatus(request.getDomain()), quarantines);
+        }
         quarantines.accept(request);
         return Outcome.getDefaultInstance();
+    }
+
+    private DomainStatus findStatus(String id) {
+        Overview overview = overviews.get();
+        DomainEntry child = topology.findDomain(id);
+        Stream<DomainStatus> matches = child != null
+                ? overview.getDomainsList().stream().filter(status -> status.getNumber() == child.getNumber())
+                : overview.getMembersList().stream()
+                        .filter(member -> member.getId().equals(id))
+                        .map(MemberStatus::getStatus);
+        return matches.findAny().orElse(DomainStatus.getDefaultInstance());
     }
 }

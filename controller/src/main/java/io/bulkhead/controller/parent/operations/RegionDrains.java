@@ -101,6 +101,6 @@ final class RegionDrains {
                 ? RequestHandler.buildError(
                         Outcome.Code.NOT_FOUND, "id", elementId, "is not a domain of the region, or a link between two")
                 : RequestHandler.buildError(
-                        Outcome.Code.OVERLOADED, "id", elementId, "is in a region that did not answer");
+                        Outcome.Code.UNAVAILABLE, "id", elementId, "is in a region that did not answer");
     }
 }

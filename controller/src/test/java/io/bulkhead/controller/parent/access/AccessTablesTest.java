@@ -51,7 +51,8 @@ class AccessTablesTest {
         second.putToken(token.toBuilder().setName("bob").build());
 
         assertThat(second.putToken(token).getCode()).isEqualTo(Outcome.Code.ALREADY_EXISTS);
-        assertThat(new TokenTable(store, this::applyWrite).isRevoked("alice")).isTrue();
+        assertThat(new TokenTable(store, this::applyWrite).isRevokedOrSuspended("alice"))
+                .isTrue();
     }
 
     @Test
@@ -86,6 +87,66 @@ class AccessTablesTest {
         assertThat(second.findReply(createCaller(-1))).isNull();
         assertThat(second.findReply(createCaller(lastKey + 80))).isEqualTo(reply);
         assertThat(countBytes(AccessTable.REPLIES)).isLessThan(MIN_REPLY_BYTES);
+    }
+
+    @Test
+    void tokenThatFillsItsShareOfTheRepliesBlocksNoOther() {
+        LeaderMessage reply = LeaderMessage.newBuilder()
+                .setOutcome(Outcome.newBuilder().setDetail(LONG_TEXT))
+                .build();
+        GatewayMessage.Builder request = GatewayMessage.newBuilder();
+        request.getCallerBuilder().setName("flooding");
+        ReplyCache first = createReplyCache();
+        for (long key = 1; first.hasCapacityFor(request.build()); key++) {
+            first.addReply(request.getCallerBuilder().setIdempotencyKey(key).build(), reply);
+        }
+
+        ReplyCache second = createReplyCache();
+
+        request.getSubmitBuilder().addChangesBuilder();
+        request.getSubmitBuilder().addChangesBuilder();
+        assertThat(second.hasCapacityFor(request.build())).isFalse();
+        request.getCallerBuilder().setName("other");
+        assertThat(second.hasCapacityFor(request.build())).isTrue();
+        assertThat(second.listConditions()).extracting(Alarm::getSubject).containsExactly("flooding");
+    }
+
+    @Test
+    void storesSimilarRejectionsInFewBytes() {
+        LeaderMessage.Builder builder = LeaderMessage.newBuilder();
+        for (long revision = 1_800_000_000_000_000L; revision < 1_800_000_000_002_000L; revision++) {
+            builder.getSubmitReplyBuilder()
+                    .addOutcomesBuilder()
+                    .setCode(Outcome.Code.REVISION_MISMATCH)
+                    .setField("revision")
+                    .setValue(Long.toString(revision - 5_000))
+                    .setDetail("the flow is at revision " + revision);
+        }
+        for (String text : List.of("aa", "aaa", "a", "", "\u00e4", "\u00f6", "a\u00f6a")) {
+            builder.getSubmitReplyBuilder()
+                    .addOutcomesBuilder()
+                    .setCode(Outcome.Code.INVALID)
+                    .setValue(text);
+        }
+
+        createReplyCache().addReply(createCaller(1), builder.build());
+
+        assertThat(countBytes(AccessTable.REPLIES)).isLessThan(2_000 * 14);
+        assertThat(createReplyCache().findReply(createCaller(1))).isEqualTo(builder.build());
+    }
+
+    @Test
+    void readsTheRejectionsThatAnEarlierReleaseStored() {
+        LeaderMessage.Builder reply = LeaderMessage.newBuilder();
+        reply.getSubmitReplyBuilder().addOutcomesBuilder().setCode(Outcome.Code.NOT_FOUND);
+        applyWrite(AccessTable.REPLIES.createWrite(
+                1,
+                StoredReply.newBuilder()
+                        .setReply(reply.build().toByteString())
+                        .addOutcomeCodes(1)
+                        .build()));
+
+        assertThat(createReplyCache().findReply(createCaller(1))).isEqualTo(reply.build());
     }
 
     @Test
