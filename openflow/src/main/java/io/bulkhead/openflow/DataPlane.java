@@ -197,11 +197,12 @@ public interface DataPlane {
      * How a synchronized switch differed from the desired state.
      *
      * @param missingCount the entries and meters that were absent or altered
-     * @param missingVersions the cookies of the active ingress entries among them
+     * @param repairedMeterCount the meters whose rate or burst had been altered, and is correct again
+     * @param missingVersions the cookies of the missing active ingress entries
      */
-    record AuditResult(int missingCount, int unexpectedCount, LongSet missingVersions) {
+    record AuditResult(int missingCount, int repairedMeterCount, int unexpectedCount, LongSet missingVersions) {
         public boolean hasDifference() {
-            return missingCount + unexpectedCount > 0;
+            return missingCount + repairedMeterCount + unexpectedCount > 0;
         }
     }
 

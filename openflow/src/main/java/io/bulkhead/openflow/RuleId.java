@@ -20,8 +20,8 @@ public sealed interface RuleId {
     /** Meters the probes of one route that ends in this domain. */
     record ProbeLimitId(int boundaryPort, int routeLabel) implements RuleId {}
 
-    /** Samples the fragments that hosts send, for the controller. */
-    record FragmentSampleId() implements RuleId {}
+    /** Samples the fragments that the host at one access port sends, for the controller. */
+    record FragmentSampleId(int switchPort) implements RuleId {}
 
     /** Samples the link tokens that arrive at access ports, for the controller. */
     record StrayTokenSampleId() implements RuleId {}

@@ -27,7 +27,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
 import org.projectfloodlight.openflow.protocol.OFFlowDeleteStrict;
@@ -346,7 +345,6 @@ class SynchronizationTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void switchThatApplies150ChangesASecondStaysAvailable() {
         DataPlane dataPlane = replica.startTerm(1);
         replica.connections.get(1).pause();

@@ -18,9 +18,9 @@ import io.bulkhead.softswitch.pipeline.Messages;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
 import org.projectfloodlight.openflow.types.TableId;
@@ -99,12 +99,20 @@ class TableAuditTest {
     }
 
     @Test
-    void yieldsToARerouteButNotToContinuousChanges() {
-        changeSegmentsFor(20);
-        assertThat(replica.audits).isEmpty();
-
+    void continuousChangesDelayNoAudit() {
         changeSegmentsFor(60);
+
         assertThat(replica.audits).hasSize(TestDomain.SWITCH_COUNT);
+    }
+
+    @Test
+    void largeTablesDelayNoAudit() {
+        IntStream.range(0, 70_000).forEach(index -> dataPlane.putSegment(2, 1000 + index, NO_LABEL, 1));
+        flushChanges();
+
+        replica.advanceTime(2 * CYCLE_MS);
+
+        assertThat(replica.audits).hasSize(2 * TestDomain.SWITCH_COUNT);
     }
 
     @Test
@@ -113,7 +121,6 @@ class TableAuditTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void restoresSegmentWithinOneCycleDuringAReroute() {
         assertThat(isSegmentRestoredWithinOneCycle(16)).isTrue();
     }
@@ -141,7 +148,7 @@ class TableAuditTest {
     }
 
     @Test
-    void yieldsOnlyBrieflyToBurstsOfChanges() {
+    void burstsOfChangesDelayNoAudit() {
         for (int burst = 0; burst < 5; burst++) {
             changeSegmentsFor(16);
             replica.advanceTime(1000);

@@ -30,10 +30,10 @@ import org.projectfloodlight.openflow.types.TableId;
 
 class TableCapacityTest {
     private static final int MAX_ENTRY_COUNT = 60;
-    private static final int MAX_METER_COUNT = 11;
+    private static final int MAX_METER_COUNT = 12;
 
-    /** The first switch has six meters of its own. */
-    private static final int FREE_METER_COUNT = MAX_METER_COUNT - 6;
+    /** The first switch has seven meters of its own. */
+    private static final int FREE_METER_COUNT = MAX_METER_COUNT - 7;
 
     private final TestDomain domain =
             new TestDomain(new SwitchLimits(MAX_ENTRY_COUNT, MAX_METER_COUNT, SwitchLimits.UNLIMITED));
@@ -141,12 +141,15 @@ class TableCapacityTest {
     @Test
     void optionalMetersDisplaceNoHopAfterRestart() throws Exception {
         replica.disconnect(FIRST);
-        int endLabel = 100 + FREE_METER_COUNT + 2;
+        int endLabel = 100 + FREE_METER_COUNT + 3;
         IntStream.range(100, endLabel).forEach(this::putHop);
 
         assertThat(reconnectWithEmptyTables(FIRST))
                 .extracting(RejectedRule::id)
-                .containsExactly(new RuleId.FragmentSampleId(), new RuleId.StrayTokenSampleId());
+                .containsExactly(
+                        new RuleId.FragmentSampleId(TestDomain.SOURCE.getSwitchPort()),
+                        new RuleId.FragmentSampleId(TestDomain.LOCAL_DESTINATION.getSwitchPort()),
+                        new RuleId.StrayTokenSampleId());
         assertThat(IntStream.range(100, endLabel)).allMatch(this::isForwarded);
     }
 

@@ -461,7 +461,6 @@ class InteriorVerificationTest {
 
     /** The flood of 1,000 fragments a second enters switch a0 by another port than the flow's one fragment a second. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void floodOfFragmentsHidesNoFragmentsOfAnotherPort() {
         checkState(getCauseBesideFragmentFlood(false) == Cause.FRAGMENTS_DROPPED);
 

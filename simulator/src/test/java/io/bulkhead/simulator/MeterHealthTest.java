@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each host sends 51.2 kbit/s, which is within its flow's bandwidth, but needs 59 kbit/s with the room for labels. */
 class MeterHealthTest {
@@ -156,7 +155,6 @@ class MeterHealthTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void batchAboveTheLimitOfReadsHidesNoMeterDrops() {
         assertThat(countHiddenDropsOfBatch(8_300)).isZero();
     }

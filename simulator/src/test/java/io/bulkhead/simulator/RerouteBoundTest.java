@@ -114,7 +114,6 @@ class RerouteBoundTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowIsReroutedAroundTwoSwitchesThatHang() {
         assertReroutedAroundHungSwitches(2);
     }

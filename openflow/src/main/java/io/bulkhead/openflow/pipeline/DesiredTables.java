@@ -6,6 +6,7 @@ import static io.bulkhead.openflow.pipeline.MeterIds.NO_METER;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.MeterLimit;
@@ -51,9 +52,9 @@ public final class DesiredTables {
     private static final long EXIT_COUNTER_KEYS = 2L << 61;
     private static final long PROBE_LIMIT_KEYS = EXIT_COUNTER_KEYS | 1L << 60;
     private static final long INTERIOR_PORT_KEYS = 3L << 61;
-    private static final long FRAGMENT_SAMPLE_KEY = INTERIOR_PORT_KEYS | 1L << 60;
-    private static final long STRAY_TOKEN_SAMPLE_KEY = FRAGMENT_SAMPLE_KEY + 1;
-    private static final long LOOPBACK_KEY = FRAGMENT_SAMPLE_KEY + 2;
+    private static final long FRAGMENT_SAMPLE_KEYS = INTERIOR_PORT_KEYS | 1L << 60;
+    private static final long STRAY_TOKEN_SAMPLE_KEY = FRAGMENT_SAMPLE_KEYS | 1L << 59;
+    private static final long LOOPBACK_KEY = STRAY_TOKEN_SAMPLE_KEY + 1;
     private static final long INGRESS_KEYS = 1L << 63;
     private static final long STANDBY_BIT = 1;
 
@@ -96,10 +97,16 @@ public final class DesiredTables {
         if (!layout.getInteriorPorts().isEmpty()) {
             rules.stage(LOOPBACK_KEY, new Rule(new LoopbackId(), Pipeline.compileLoopback(), null));
         }
-        if (!layout.getEndpoints().isEmpty()) {
+        for (AccessPort endpoint : layout.getEndpoints()) {
+            int port = endpoint.getSwitchPort();
             rules.stage(
-                    FRAGMENT_SAMPLE_KEY,
-                    new Rule(new FragmentSampleId(), Pipeline.compileFragmentSample(), Meters.createFragmentMeter()));
+                    FRAGMENT_SAMPLE_KEYS | Integer.toUnsignedLong(port),
+                    new Rule(
+                            new FragmentSampleId(port),
+                            Pipeline.compileFragmentSample(port),
+                            Meters.createFragmentMeter()));
+        }
+        if (!layout.getEndpoints().isEmpty()) {
             rules.stage(
                     STRAY_TOKEN_SAMPLE_KEY,
                     new Rule(

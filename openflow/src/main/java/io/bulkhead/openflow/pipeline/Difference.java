@@ -2,6 +2,7 @@ package io.bulkhead.openflow.pipeline;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.bulkhead.openflow.pipeline.MeterDeviations.Deviation;
 import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.Wire;
@@ -12,6 +13,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * What a switch's tables lack, and what they have in excess. Segments are kept apart because the entries of other
@@ -25,6 +27,8 @@ public final class Difference {
     private final List<byte[]> missingEntries = new ArrayList<>();
     private final List<byte[]> meterWrites = new ArrayList<>();
     private final ChangeSet absentFixedRules = new ChangeSet();
+    private final List<Deviation> meterDeviations = new ArrayList<>();
+    private final Long2ObjectMap<byte[]> desiredMeters = new Long2ObjectLinkedOpenHashMap<>();
     private boolean startsLegs;
 
     Difference(List<byte[]> actualEntries, List<byte[]> actualMeters) {
@@ -70,7 +74,7 @@ public final class Difference {
         if (actual == null && Wire.getXid(entry) == ChangeXids.UNTRACED) {
             absentFixedRules.entryWrites.add(entry);
         }
-        if (actual == null || !Wire.haveEqualBodies(entry, actual)) {
+        if (actual == null || !FlowMods.areEquivalent(entry, actual)) {
             missingEntries.add(actual == null ? entry : ChangeSet.toModification(entry));
             startsLegs |= startsLeg;
         }
@@ -81,9 +85,35 @@ public final class Difference {
         if (actual == null && Wire.getXid(meter) == ChangeXids.UNTRACED) {
             absentFixedRules.meterWrites.add(meter);
         }
-        if (actual == null || !Wire.haveEqualBodies(meter, actual)) {
+        if (actual == null || !MeterDeviations.mayBeRounded(meter, actual)) {
             meterWrites.add(actual == null ? meter : ChangeSet.toModification(meter));
+        } else if (!Wire.haveEqualBodies(meter, actual)) {
+            meterDeviations.add(new Deviation(meter, actual));
         }
+        desiredMeters.put(MeterMods.getMeterId(meter), meter);
+    }
+
+    /** Returns the meters that the switch may have rounded or capped. They are no change until {@link #rewriteMeters}. */
+    List<Deviation> getMeterDeviations() {
+        return meterDeviations;
+    }
+
+    boolean isDesiredMeter(byte[] meter) {
+        byte[] desired = desiredMeters.get(MeterMods.getMeterId(meter));
+        return desired != null && Wire.haveEqualBodies(desired, meter);
+    }
+
+    /** Leaves out the deviations of the meters for which {@code isExcluded} returns true. */
+    public void excludeDeviations(Predicate<byte[]> isExcluded) {
+        meterDeviations.removeIf(deviation -> isExcluded.test(deviation.desired()));
+    }
+
+    /** Adds a modification of each meter whose deviation is not known to be the switch's own. */
+    public void rewriteMeters(MeterDeviations known) {
+        meterDeviations.stream()
+                .filter(deviation -> !known.isCausedBySwitch(deviation))
+                .forEach(deviation -> meterWrites.add(ChangeSet.toModification(deviation.desired())));
+        known.recordRewrite();
     }
 
     static ByteString getIdentity(byte[] entry) {

@@ -143,9 +143,8 @@ final class Pipeline {
     }
 
     /** A switch matches a fragment as having the ports 0, which no flow has. */
-    static byte[] compileFragmentSample() {
-        return new EntryWriter(PORT_TABLE, DEFAULT_PRIORITY, 0)
-                .match(Field.ETH_TYPE, IPV4)
+    static byte[] compileFragmentSample(int accessPort) {
+        return matchPort(DEFAULT_PRIORITY, accessPort, IPV4)
                 .match(Field.IP_PROTO, UDP)
                 .match(Field.UDP_SRC, 0)
                 .match(Field.UDP_DST, 0)

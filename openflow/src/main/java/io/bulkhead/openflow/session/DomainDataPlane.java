@@ -218,7 +218,7 @@ final class DomainDataPlane implements DataPlane {
     @Override
     public void sendChanges(int switchNumber) {
         if (isRunning()) {
-            audits.recordChanges(switches.get(switchNumber).sendChanges());
+            switches.get(switchNumber).sendChanges();
             driver.flushOutput();
         }
     }
@@ -320,8 +320,7 @@ final class DomainDataPlane implements DataPlane {
 
     private void commitChanges(Flush flush) {
         changedSwitches.forEach(switchNumber -> {
-            audits.recordChanges(
-                    switches.get(switchNumber).commitChanges(flush, switchesConfirmingGeneration.remove(switchNumber)));
+            switches.get(switchNumber).commitChanges(flush, switchesConfirmingGeneration.remove(switchNumber));
             // One switch applies its changes while those of the next are encoded.
             driver.flushOutput();
         });

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
-import org.projectfloodlight.openflow.protocol.OFErrorMsg;
 import org.projectfloodlight.openflow.protocol.OFRoleReply;
 import org.projectfloodlight.openflow.types.OFPort;
 import org.projectfloodlight.openflow.types.U64;
@@ -121,8 +120,8 @@ final class ManagedSwitch implements SessionHandler {
         }
     }
 
-    /** Commits the staged changes, and counts them. In any phase but WRITING, the coming comparison will find them. */
-    int commitChanges(Flush flush, boolean confirmsGeneration) {
+    /** Commits the staged changes. In any phase but WRITING, the coming comparison will find them. */
+    void commitChanges(Flush flush, boolean confirmsGeneration) {
         closeChanges();
         ChangeSet changeSet = tables.commit();
         List<byte[]> changes = changeSet.toMessages();
@@ -140,7 +139,6 @@ final class ManagedSwitch implements SessionHandler {
             }
             auditor.recordChanges(changes);
         }
-        return changes.size();
     }
 
     void recheckDownPorts() {
@@ -148,7 +146,7 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     /** As {@link #commitChanges}, which the next flush must call to confirm them. */
-    int sendChanges() {
+    void sendChanges() {
         closeChanges();
         ChangeSet changeSet = tables.commit();
         List<byte[]> changes = changeSet.toMessages();
@@ -159,7 +157,6 @@ final class ManagedSwitch implements SessionHandler {
             hasOpenChanges = !changes.isEmpty();
         }
         auditor.recordChanges(changes);
-        return changes.size();
     }
 
     /** A switch may reorder the messages between two barriers. */
@@ -174,10 +171,6 @@ final class ManagedSwitch implements SessionHandler {
         if (isAuditable()) {
             auditor.startAudit(getSession());
         }
-    }
-
-    int getAuditedRuleCount() {
-        return auditor.getAuditedRuleCount();
     }
 
     void readPortCounters(Consumer<List<PortCounters>> onRead) {
@@ -316,7 +309,7 @@ final class ManagedSwitch implements SessionHandler {
             case Wire.MULTIPART_REPLY -> onReadReply(message);
             case Wire.PORT_STATUS -> onPortStatus(PortState.readStatus(message));
             case Wire.ROLE_REPLY -> onRoleReply(message);
-            case Wire.ERROR -> onError((OFErrorMsg) Wire.decodeMessage(message));
+            case Wire.ERROR -> onError(SwitchError.read(message));
             default -> {}
         }
     }
@@ -393,6 +386,11 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     private void startRead() {
+        String missingFeature = getSession().getFeatures().findMissingFeature();
+        if (missingFeature != null) {
+            abortSynchronization("lacks " + missingFeature);
+            return;
+        }
         phase = Phase.READING;
         tables.getCapacity().setFeatures(getSession().getFeatures());
         read = new TableRead(getSession());
@@ -468,6 +466,7 @@ final class ManagedSwitch implements SessionHandler {
         sendGeneration();
         boolean deletesSegments = term.takeover().canDeleteSegments();
         hasStaleSegments = !deletesSegments && difference.hasStaleSegments();
+        difference.rewriteMeters(auditor.getMeterDeviations());
         getSession().sendAll(difference.toChanges(deletesSegments).toMessages());
         barriers.sendBarrier(getSession());
     }
@@ -497,25 +496,25 @@ final class ManagedSwitch implements SessionHandler {
         monitor.reportPort(getSession(), port.number(), port.isUp());
     }
 
-    private void onError(OFErrorMsg error) {
-        String description = Errors.describeError(error);
-        if (isRoleRequest(error.getXid())) {
+    private void onError(SwitchError error) {
+        String description = error.getDescription();
+        if (isRoleRequest(error.xid())) {
             abortSynchronization("refused the master role for generation "
                     + term.generation().getAsLong() + ": " + description);
         } else if (!isConfirmedMaster()) {
             // The error precedes the read that is to come, which will show its effect.
             return;
-        } else if (Errors.isRoleLost(error)) {
+        } else if (error.isRoleLost()) {
             abortSynchronization("has another master");
-        } else if (ChangeXids.isChange(error.getXid())) {
-            if (tables.getCapacity().recordError(error.getXid(), Errors.toChangeError(error))) {
+        } else if (ChangeXids.isChange(error.xid())) {
+            if (tables.getCapacity().recordError(error.xid(), error.toChangeError())) {
                 return;
             }
             // Later changes are still sent: other flows on this switch must be able to move.
             hasRejectedChange = true;
             scheduleRetry();
             reportUnavailable(DataPlane.Listener.REJECTED_CHANGE + description);
-        } else if (error.getXid() != Requests.UNTRACKED_XID) {
+        } else if (error.xid() != Requests.UNTRACKED_XID) {
             abortSynchronization("failed a read: " + description);
         }
     }

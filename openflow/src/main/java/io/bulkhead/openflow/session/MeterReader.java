@@ -6,6 +6,7 @@ import io.bulkhead.openflow.pipeline.CounterOffset.Reading;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.MeterStatistics;
 import io.bulkhead.openflow.wire.Wire;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -16,10 +17,9 @@ import java.util.function.Consumer;
 
 /** Reads the counters of the meters that a change set measures, directly before and after their modifications. */
 final class MeterReader {
-    /** Bounds the memory for a switch that ignores these requests. */
-    private static final int MAX_READ_COUNT = 16_384;
-
-    private final Long2ObjectMap<Consumer<MeterStatistics>> receiversByXid = new Long2ObjectOpenHashMap<>();
+    /** The reads and their barriers, in the order of sending. */
+    private final Long2ObjectLinkedOpenHashMap<Consumer<MeterStatistics>> receiversByXid =
+            new Long2ObjectLinkedOpenHashMap<>();
 
     private final BooleanSupplier hasLiveCounters;
 
@@ -35,9 +35,6 @@ final class MeterReader {
         Long2ObjectMap<MeteredRule> measuredRulesById = new Long2ObjectOpenHashMap<>();
         (restartsCounters ? changes.getModifiedRules() : changes.selectMeasuredRules())
                 .forEach(rule -> measuredRulesById.put(rule.getMeterId(), rule));
-        if (receiversByXid.size() + 2 * measuredRulesById.size() > MAX_READ_COUNT) {
-            measuredRulesById.clear();
-        }
         for (MeteredRule rule : changes.getModifiedRules()) {
             // A cached count lacks the latest packets before the modification.
             if (!measuredRulesById.containsKey(rule.getMeterId()) || !hasLiveCounters.getAsBoolean()) {
@@ -72,14 +69,20 @@ final class MeterReader {
             }
         };
         sendRead(session, rule, rule.startReading(true).andThen(collector));
+        sendBarrier(session);
         session.sendAll(List.of(modification));
+        sendBarrier(session);
         sendRead(session, rule, rule.startReading(false).andThen(collector));
     }
 
     void requestReading(SwitchSession session, MeteredRule rule) {
-        if (receiversByXid.size() < MAX_READ_COUNT) {
-            sendRead(session, rule, rule.startReading(false));
-        }
+        sendRead(session, rule, rule.startReading(false));
+        sendBarrier(session);
+    }
+
+    /** A switch may reorder the messages between two barriers. */
+    private void sendBarrier(SwitchSession session) {
+        receiversByXid.put(session.sendRequest(Requests.BARRIER), statistics -> {});
     }
 
     private void sendRead(SwitchSession session, MeteredRule rule, Consumer<MeterStatistics> receiver) {
@@ -89,6 +92,13 @@ final class MeterReader {
     /** Returns whether {@code message} answers one of this object's requests. A failed read is only a missing one. */
     boolean handleReply(byte[] message) {
         int type = Wire.getType(message);
+        if (type == Wire.BARRIER_REPLY && receiversByXid.containsKey(Wire.getXid(message))) {
+            // The switch has ignored the earlier reads that are still open.
+            while (receiversByXid.containsKey(Wire.getXid(message))) {
+                receiversByXid.removeFirst();
+            }
+            return true;
+        }
         Consumer<MeterStatistics> receiver =
                 type == Wire.MULTIPART_REPLY || type == Wire.ERROR ? receiversByXid.remove(Wire.getXid(message)) : null;
         if (receiver != null && type == Wire.MULTIPART_REPLY) {

@@ -2,10 +2,7 @@ package io.bulkhead.openflow.session;
 
 import io.bulkhead.openflow.wire.Wire;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
-import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.protocol.OFRoleReply;
-import org.projectfloodlight.openflow.protocol.OFRoleRequestFailedCode;
-import org.projectfloodlight.openflow.protocol.errormsg.OFRoleRequestFailedErrorMsg;
 import org.projectfloodlight.openflow.types.U64;
 
 /**
@@ -26,16 +23,13 @@ final class SlaveRole implements SessionHandler {
 
     @Override
     public void onMessage(byte[] encoded) {
-        if (Wire.getType(encoded) != Wire.ROLE_REPLY && Wire.getType(encoded) != Wire.ERROR) {
-            return;
-        }
-        OFMessage message = Wire.decodeMessage(encoded);
-        if (message instanceof OFRoleReply reply && reply.getXid() == readXid) {
+        if (Wire.getType(encoded) == Wire.ROLE_REPLY && Wire.getXid(encoded) == readXid) {
+            OFRoleReply reply = (OFRoleReply) Wire.decodeMessage(encoded);
             U64 generation = reply.getGenerationId().equals(UNDEFINED_GENERATION) ? U64.ZERO : reply.getGenerationId();
             slaveXid = session.sendRequest(Requests.createRoleRequest(OFControllerRole.ROLE_SLAVE, generation));
-        } else if (message instanceof OFRoleRequestFailedErrorMsg error
-                && error.getXid() == slaveXid
-                && error.getCode() == OFRoleRequestFailedCode.STALE) {
+        } else if (Wire.getType(encoded) == Wire.ERROR
+                && Wire.getXid(encoded) == slaveXid
+                && SwitchError.read(encoded).isStaleGeneration()) {
             readXid = readGeneration(session);
         }
     }

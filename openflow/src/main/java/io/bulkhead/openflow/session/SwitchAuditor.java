@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.AuditResult;
 import io.bulkhead.openflow.pipeline.DesiredTables;
+import io.bulkhead.openflow.pipeline.MeterDeviations;
 import io.bulkhead.openflow.wire.SwitchFeatures;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,8 @@ final class SwitchAuditor {
     private final int switchNumber;
     private final DesiredTables tables;
     private final DataPlane.Listener listener;
+    private final MeterDeviations deviations = new MeterDeviations();
     private @Nullable TableAudit audit;
-    private int auditedRuleCount;
 
     /** The number of consecutive audits that found a difference. */
     private int failedAuditCount;
@@ -59,23 +60,21 @@ final class SwitchAuditor {
     boolean finishAudit(boolean isSynchronized, boolean countsStaleSegments) {
         TableAudit finished = requireNonNull(audit);
         audit = null;
-        auditedRuleCount = finished.read.entries.size() + finished.read.meters.size();
         if (!isSynchronized) {
             return false;
         }
-        AuditResult result = finished.compareWith(tables, countsStaleSegments);
+        AuditResult result = finished.compareWith(tables, deviations, countsStaleSegments);
         failedAuditCount = result.hasDifference() ? failedAuditCount + 1 : 0;
         listener.onTablesAudited(switchNumber, result);
-        return result.hasDifference();
+        return result.missingCount() + result.unexpectedCount() > 0 || deviations.needsRewrite();
     }
 
     /** A first repair is audited at once. One that did not last is repeated only at the pace of the schedule. */
     boolean hasUnverifiedRepair() {
-        return failedAuditCount == 1;
+        return failedAuditCount == 1 || deviations.hasUnverifiedRewrite();
     }
 
-    /** Returns the number of entries and meters in the latest audit. */
-    int getAuditedRuleCount() {
-        return auditedRuleCount;
+    MeterDeviations getMeterDeviations() {
+        return deviations;
     }
 }

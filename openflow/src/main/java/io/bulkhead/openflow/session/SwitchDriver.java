@@ -32,6 +32,12 @@ public final class SwitchDriver {
     /** The delay between the end of one {@link #tick} and the next. Missed ticks must not be made up. */
     public static final long TICK_INTERVAL_MS = 500;
 
+    /** A switch that delays changes is silent after 1 to 1.5 s, if it is one of a few that do not reply. */
+    private static final int HUNG_TIMEOUT_TICKS = toTicks(1500);
+
+    /** More late switches have a common cause, such as an overloaded host, and get a session's longer timeout. */
+    private static final int MAX_HUNG_COUNT = 8;
+
     private final Executor executor;
     private final Long2ObjectMap<SwitchEntry> switchesByDatapathId = new Long2ObjectOpenHashMap<>();
     private final Set<SwitchSession> sessions = new LinkedHashSet<>();
@@ -96,6 +102,9 @@ public final class SwitchDriver {
         for (SwitchSession session : List.copyOf(sessions)) {
             session.onTick(tick);
         }
+        if (isLeading()) {
+            detectHungSwitches();
+        }
         List.copyOf(competitors.values()).forEach(CompetingSession::onTick);
         if (dataPlane != null) {
             dataPlane.onTick();
@@ -119,11 +128,29 @@ public final class SwitchDriver {
         sessionsBySwitch.values().forEach(SwitchSession::sendEchoIfIdle);
     }
 
-    /** Returns whether there are other switches that are not silent, and each has replied since the previous tick. */
-    boolean haveOthersReplied(SwitchSession session) {
-        return lastReplyTick >= tick - 1
-                && sessionsBySwitch.values().stream()
-                        .allMatch(other -> other == session || other.isSilent() || other.hasRepliedSince(tick - 1));
+    /** All switches get echoes once one delays a change, so a second one that hangs is found before a reroute tries it. */
+    private void detectHungSwitches() {
+        long delayTicks = sessionsBySwitch.values().stream()
+                .mapToLong(session -> session.getChangeDelayTicks(tick))
+                .max()
+                .orElse(0);
+        if (delayTicks >= HUNG_TIMEOUT_TICKS) {
+            List<SwitchSession> available = sessionsBySwitch.values().stream()
+                    .filter(session -> !session.isSilent())
+                    .toList();
+            List<SwitchSession> late = available.stream()
+                    .filter(session -> !session.hasRepliedSince(tick - 1))
+                    .toList();
+            int replyCount = available.size() - late.size();
+            if (replyCount > 0 && late.size() <= Math.min(MAX_HUNG_COUNT, Math.max(1, replyCount - 1))) {
+                late.stream()
+                        .filter(session -> session.getWaitTicks(tick) >= HUNG_TIMEOUT_TICKS - 1)
+                        .forEach(SwitchSession::declareSilent);
+            }
+        }
+        if (delayTicks > 0) {
+            requestEchoes();
+        }
     }
 
     Executor getExecutor() {

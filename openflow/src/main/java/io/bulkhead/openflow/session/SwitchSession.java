@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.projectfloodlight.openflow.protocol.OFErrorMsg;
 import org.projectfloodlight.openflow.protocol.OFFeaturesReply;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,16 +35,13 @@ public final class SwitchSession implements ControlLink {
     /** A switch is silent once it is this far behind another one. A delay that all share may be on this side. */
     private static final int SILENCE_TIMEOUT_TICKS = SwitchDriver.toTicks(3000);
 
-    /** A switch that delays changes is silent sooner if every other one answers. This is 1 to 1.5 s after its request. */
-    private static final int SOLE_SILENCE_TIMEOUT_TICKS = SwitchDriver.toTicks(1500);
-
     private static final int CLOSE_TIMEOUT_TICKS = SwitchDriver.toTicks(20_000);
 
     /** A slow hardware switch applies about 500 changes a second, and may answer an echo only after them. */
     private static final long MAX_CHANGE_TIME_MS = 2;
 
-    /** A barrier follows this many changes, so that such a switch replies in each tick, and differs from one that hangs. */
-    private static final long MAX_CHANGES_PER_REQUEST = SwitchDriver.TICK_INTERVAL_MS / MAX_CHANGE_TIME_MS;
+    /** A barrier follows this many changes, so that a switch that applies 64 a second replies in each tick, unlike one that hangs. */
+    private static final int MAX_CHANGES_PER_REQUEST = 32;
 
     /**
      * A switch that receives nothing still sends a few asynchronous messages, until TCP stops it. This many count as the
@@ -239,18 +235,29 @@ public final class SwitchSession implements ControlLink {
         } else if (tick - progressTick > CLOSE_TIMEOUT_TICKS) {
             close("no reply for " + CLOSE_TIMEOUT_TICKS * SwitchDriver.TICK_INTERVAL_MS + " ms");
         } else if (!isSilent && handler != null && driver.isLeading()) {
-            if (driver.getLastReplyTick() - progressTick >= SILENCE_TIMEOUT_TICKS
-                    || (delaysChanges(tick) && driver.haveOthersReplied(this))) {
-                isSilent = true;
-                handler.onSilent();
-            } else if (tick - progressTick == SILENCE_TIMEOUT_TICKS || delaysChanges(tick + 1)) {
+            if (driver.getLastReplyTick() - progressTick >= SILENCE_TIMEOUT_TICKS) {
+                declareSilent();
+            } else if (tick - progressTick == SILENCE_TIMEOUT_TICKS) {
                 driver.requestEchoes();
             }
         }
     }
 
-    private boolean delaysChanges(long tick) {
-        return unconfirmedChangeCount > 0 && tick - progressTick >= SOLE_SILENCE_TIMEOUT_TICKS;
+    void declareSilent() {
+        if (handler != null) {
+            isSilent = true;
+            handler.onSilent();
+        }
+    }
+
+    /** Returns the ticks for which it has not replied to an open request. */
+    long getWaitTicks(long tick) {
+        return awaitedXid == NO_XID ? 0 : tick - progressTick;
+    }
+
+    /** As {@link #getWaitTicks}, but 0 unless changes wait. */
+    long getChangeDelayTicks(long tick) {
+        return unconfirmedChangeCount == 0 || isSilent ? 0 : getWaitTicks(tick);
     }
 
     boolean hasRepliedSince(long tick) {
@@ -291,13 +298,14 @@ public final class SwitchSession implements ControlLink {
         } else if (handler != null) {
             handler.onMessage(message);
         } else if (type == Wire.FEATURES_REPLY) {
+            features.readCapabilities(message);
             driver.identifySession(
                     this,
                     ((OFFeaturesReply) Wire.decodeMessage(message))
                             .getDatapathId()
                             .getLong());
         } else if (type == Wire.ERROR) {
-            close("the handshake failed: " + Errors.describeError((OFErrorMsg) Wire.decodeMessage(message)));
+            close("the handshake failed: " + SwitchError.read(message).getDescription());
         }
     }
 

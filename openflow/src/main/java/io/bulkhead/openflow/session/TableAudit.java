@@ -3,6 +3,8 @@ package io.bulkhead.openflow.session;
 import com.google.protobuf.ByteString;
 import io.bulkhead.openflow.DataPlane.AuditResult;
 import io.bulkhead.openflow.pipeline.DesiredTables;
+import io.bulkhead.openflow.pipeline.Difference;
+import io.bulkhead.openflow.pipeline.MeterDeviations;
 import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.Wire;
@@ -11,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** One comparison of a synchronized switch with its desired state. Changes are sent meanwhile, and do not wait for it. */
 final class TableAudit {
@@ -30,23 +33,23 @@ final class TableAudit {
     }
 
     /** Requires a complete read. {@code countsStaleSegments} is false while an earlier leader's segments may remain. */
-    AuditResult compareWith(DesiredTables tables, boolean countsStaleSegments) {
+    AuditResult compareWith(DesiredTables tables, MeterDeviations deviations, boolean countsStaleSegments) {
         Set<ByteString> changedRules = new HashSet<>();
         for (byte[] change : omitBarriers(concurrentChanges)) {
             changedRules.add(ByteString.copyFrom(createDeletion(change)));
         }
-        List<byte[]> repairs = tables.compareWith(read.entries, read.meters)
-                .toChanges(countsStaleSegments)
-                .toMessages();
+        Predicate<byte[]> isExcluded = repair -> changedRules.contains(ByteString.copyFrom(createDeletion(repair)))
+                || tables.getCapacity().isRejected(repair);
+        Difference difference = tables.compareWith(read.entries, read.meters);
+        difference.excludeDeviations(isExcluded);
+        List<byte[]> repairs = difference.toChanges(countsStaleSegments).toMessages();
         List<byte[]> missingRules = new ArrayList<>();
         int unexpectedCount = 0;
         for (byte[] repair : omitBarriers(repairs)) {
-            byte[] deletion = createDeletion(repair);
-            if (changedRules.contains(ByteString.copyFrom(deletion))
-                    || tables.getCapacity().isRejected(repair)) {
+            if (isExcluded.test(repair)) {
                 continue;
             }
-            if (Arrays.equals(repair, deletion)) {
+            if (Arrays.equals(repair, createDeletion(repair))) {
                 unexpectedCount++;
             } else {
                 missingRules.add(repair);
@@ -55,7 +58,10 @@ final class TableAudit {
         List<byte[]> missingEntries =
                 missingRules.stream().filter(TableAudit::isFlowMod).toList();
         return new AuditResult(
-                missingRules.size(), unexpectedCount, DesiredTables.collectActiveVersions(missingEntries));
+                missingRules.size(),
+                deviations.recordAudit(difference),
+                unexpectedCount,
+                DesiredTables.collectActiveVersions(missingEntries));
     }
 
     private static List<byte[]> omitBarriers(List<byte[]> messages) {

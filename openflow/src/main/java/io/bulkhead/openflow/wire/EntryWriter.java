@@ -1,5 +1,18 @@
 package io.bulkhead.openflow.wire;
 
+import static io.bulkhead.openflow.wire.Instructions.APPLY_ACTIONS;
+import static io.bulkhead.openflow.wire.Instructions.DEC_MPLS_TTL;
+import static io.bulkhead.openflow.wire.Instructions.GOTO_TABLE;
+import static io.bulkhead.openflow.wire.Instructions.METER;
+import static io.bulkhead.openflow.wire.Instructions.OUTPUT;
+import static io.bulkhead.openflow.wire.Instructions.POP_MPLS;
+import static io.bulkhead.openflow.wire.Instructions.PUSH_MPLS;
+import static io.bulkhead.openflow.wire.Instructions.SET_FIELD;
+import static io.bulkhead.openflow.wire.Instructions.SET_MPLS_TTL;
+import static io.bulkhead.openflow.wire.Instructions.SET_QUEUE;
+import static io.bulkhead.openflow.wire.Instructions.WHOLE_FRAME;
+import static io.bulkhead.openflow.wire.Instructions.WRITE_METADATA;
+
 /**
  * Writes the flow-mod that adds an entry: first the match fields in ascending order, then the instructions in their
  * order of execution. That is the form in which {@link FlowMods} compares entries.
@@ -10,24 +23,8 @@ public final class EntryWriter {
 
     private static final int MAX_LENGTH = 256;
     private static final int NO_OFFSET = -1;
-    private static final int WHOLE_FRAME = 0xffff;
     private static final int MPLS_ETHER_TYPE = 0x8847;
     private static final int VLAN_PRESENT = 0x1000;
-
-    // Instruction types.
-    private static final int GOTO_TABLE = 1;
-    private static final int WRITE_METADATA = 2;
-    private static final int APPLY_ACTIONS = 4;
-    static final int METER = 6;
-
-    // Action types.
-    private static final int OUTPUT = 0;
-    private static final int SET_MPLS_TTL = 15;
-    private static final int DEC_MPLS_TTL = 16;
-    private static final int PUSH_MPLS = 19;
-    private static final int POP_MPLS = 20;
-    private static final int SET_QUEUE = 21;
-    private static final int SET_FIELD = 25;
 
     private final MessageWriter writer;
 

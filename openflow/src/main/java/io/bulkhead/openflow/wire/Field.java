@@ -1,5 +1,7 @@
 package io.bulkhead.openflow.wire;
 
+import java.util.Arrays;
+
 /** The fields of the OpenFlow basic class that the pipeline matches or sets, in ascending order of their numbers. */
 public enum Field {
     IN_PORT(0, 4),
@@ -7,7 +9,7 @@ public enum Field {
     ETH_DST(3, 6),
     ETH_SRC(4, 6),
     ETH_TYPE(5, 2),
-    VLAN_VID(6, 2),
+    VLAN_VID(6, 2, 13),
     IP_PROTO(10, 1),
     IPV4_SRC(11, 4),
     IPV4_DST(12, 4),
@@ -20,9 +22,9 @@ public enum Field {
     ARP_TPA(23, 4),
     ARP_SHA(24, 6),
     ARP_THA(25, 6),
-    MPLS_LABEL(34, 4),
-    MPLS_TC(35, 1),
-    MPLS_BOS(36, 1);
+    MPLS_LABEL(34, 4, 20),
+    MPLS_TC(35, 1, 3),
+    MPLS_BOS(36, 1, 1);
 
     /** A header holds the class, the field's number, a mask flag and, in its last byte, the value's length. */
     static final int HEADER_LENGTH = 4;
@@ -33,8 +35,14 @@ public enum Field {
 
     private final long header;
     private final int length;
+    private final long fullMask;
 
     Field(int number, int length) {
+        this(number, length, length * Byte.SIZE);
+    }
+
+    Field(int number, int length, int bitCount) {
+        this.fullMask = -1L >>> (Long.SIZE - bitCount);
         this.header = 0x8000_0000L | (long) number << NUMBER_SHIFT | length;
         this.length = length;
     }
@@ -47,6 +55,38 @@ public enum Field {
             }
         }
         return false;
+    }
+
+    boolean hasHeader(long candidate) {
+        return header == candidate;
+    }
+
+    /**
+     * Returns the field at {@code offset} of a structure that ends at {@code end}: without a mask that selects all its bits, and
+     * empty if the mask selects none.
+     */
+    static byte[] readNormalized(byte[] message, int offset, int end) {
+        byte[] bytes = Arrays.copyOfRange(message, offset, offset + readFieldLength(message, offset, end));
+        for (Field field : FIELDS) {
+            if (Wire.readU32(bytes, 0) == (field.header | MASK_FLAG) + field.length) {
+                long mask = field.readValue(bytes, HEADER_LENGTH + field.length) & field.fullMask;
+                if (mask == 0) {
+                    return new byte[0];
+                } else if (mask == field.fullMask) {
+                    Wire.writeU32(bytes, 0, field.header);
+                    return Arrays.copyOf(bytes, HEADER_LENGTH + field.length);
+                }
+            }
+        }
+        return bytes;
+    }
+
+    private long readValue(byte[] message, int offset) {
+        long value = 0;
+        for (int index = 0; index < length; index++) {
+            value = value << 8 | (message[offset + index] & 0xff);
+        }
+        return value;
     }
 
     void writeTo(MessageWriter writer, long value) {
@@ -65,11 +105,7 @@ public enum Field {
         for (int offset = matchOffset + HEADER_LENGTH; offset < end; offset += readFieldLength(message, offset, end)) {
             if (readFieldLength(message, offset, end) == HEADER_LENGTH + length
                     && Wire.readU32(message, offset) == header) {
-                long value = 0;
-                for (int index = 0; index < length; index++) {
-                    value = value << 8 | (message[offset + HEADER_LENGTH + index] & 0xff);
-                }
-                return value;
+                return readValue(message, offset + HEADER_LENGTH);
             }
         }
         return -1;

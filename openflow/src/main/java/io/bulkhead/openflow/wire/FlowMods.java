@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * A flow entry is represented by the flow-mod that adds it, with its match fields sorted, so that equal entries have
+ * A flow entry is represented by the flow-mod that adds it, in the encoding of {@link EntryWriter}, so that equal entries have
  * equal bytes. An add replaces an entry with the same match and priority atomically and, unlike a modify, sets the cookie.
  */
 public final class FlowMods {
@@ -48,7 +48,7 @@ public final class FlowMods {
     /** Returns the ID in the entry's first instruction if that applies a meter, or else 0. */
     public static long findMeterId(byte[] entry) {
         int offset = getInstructionsOffset(entry);
-        return offset + Long.BYTES <= entry.length && Wire.readU16(entry, offset) == EntryWriter.METER
+        return offset + Long.BYTES <= entry.length && Wire.readU16(entry, offset) == Instructions.METER
                 ? Wire.readU32(entry, offset + Integer.BYTES)
                 : 0;
     }
@@ -56,6 +56,15 @@ public final class FlowMods {
     /** The entry's first instruction must apply a meter. */
     public static void setMeterId(byte[] entry, long meterId) {
         Wire.writeU32(entry, getInstructionsOffset(entry) + Integer.BYTES, meterId);
+    }
+
+    /** Returns whether two entries do the same. Their bytes may differ in the order of actions that commute. */
+    public static boolean areEquivalent(byte[] first, byte[] second) {
+        int offset = getInstructionsOffset(first);
+        return Wire.haveEqualBodies(first, second)
+                || (first.length == second.length
+                        && Arrays.equals(first, Wire.HEADER_LENGTH, offset, second, Wire.HEADER_LENGTH, offset)
+                        && Instructions.areEquivalent(first, second, offset));
     }
 
     private static int getInstructionsOffset(byte[] entry) {
@@ -104,10 +113,10 @@ public final class FlowMods {
         Wire.checkLength(item, Wire.alignLength(matchEnd));
         List<byte[]> fields = new ArrayList<>();
         for (int offset = MATCH_OFFSET + Field.HEADER_LENGTH; offset < matchEnd; ) {
-            int length = Field.readFieldLength(item, offset, matchEnd);
-            fields.add(Arrays.copyOfRange(item, offset, offset + length));
-            offset += length;
+            fields.add(Field.readNormalized(item, offset, matchEnd));
+            offset += Field.readFieldLength(item, offset, matchEnd);
         }
+        fields.removeIf(field -> field.length == 0);
         // An entry with another field is foreign. Only the switch knows that field's prerequisites, so its order stays.
         if (fields.stream().allMatch(field -> Field.isKnown(Wire.readU32(field, 0)))) {
             fields.sort(Comparator.comparingLong(field -> Wire.readU32(field, 0)));
@@ -119,10 +128,11 @@ public final class FlowMods {
                 Wire.readU64(item, STATS_COOKIE_OFFSET),
                 item.length);
         fields.forEach(field -> writer.writeBytes(field, 0, field.length));
-        int instructionsOffset =
-                writer.closeStructure(MATCH_OFFSET).padToAlignment().getPosition();
-        byte[] entry = writer.writeBytes(item, instructionsOffset, item.length - instructionsOffset)
-                .finishMessage();
+        Instructions.writeNormalized(
+                item,
+                Wire.alignLength(matchEnd),
+                writer.closeStructure(MATCH_OFFSET).padToAlignment());
+        byte[] entry = writer.finishMessage();
         System.arraycopy(item, STATS_TIMEOUTS_OFFSET, entry, TIMEOUTS_OFFSET, Integer.BYTES);
         return entry;
     }

@@ -8,12 +8,13 @@ public final class MeterMods {
     private static final int MODIFY = 1;
     private static final int DELETE = 2;
 
-    private static final int KBPS_FLAG = 1;
+    static final int KBPS_FLAG = 1;
     private static final int PKTPS_FLAG = 2;
     private static final int BURST_AND_STATS_FLAGS = 4 | 8;
-    private static final int DROP_BAND = 1;
+    static final int DROP_BAND = 1;
 
     private static final int COMMAND_OFFSET = 8;
+    private static final int FLAGS_OFFSET = 10;
     private static final int METER_ID_OFFSET = 12;
     private static final int BANDS_OFFSET = 16;
     private static final int BAND_LENGTH = 16;
@@ -43,6 +44,13 @@ public final class MeterMods {
     /** Returns the burst size of the meter's first band, or 0 if it has none. */
     public static long findBurst(byte[] meter) {
         return meter.length < BANDS_OFFSET + BAND_LENGTH ? 0 : Wire.readU32(meter, BANDS_OFFSET + 2 * Integer.BYTES);
+    }
+
+    /** Ignores the rates, the bursts and the other flags. {@code desired} must have one band. */
+    public static boolean haveEqualUnitsAndBands(byte[] desired, byte[] actual) {
+        return desired.length == actual.length
+                && ((Wire.readU16(desired, FLAGS_OFFSET) ^ Wire.readU16(actual, FLAGS_OFFSET)) & PKTPS_FLAG) == 0
+                && Wire.readU32(desired, BANDS_OFFSET) == Wire.readU32(actual, BANDS_OFFSET);
     }
 
     public static void setMeterId(byte[] meter, long meterId) {

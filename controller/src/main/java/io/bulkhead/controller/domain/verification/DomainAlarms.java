@@ -87,9 +87,9 @@ public final class DomainAlarms {
             }
         }
         context.switchFindings.getFailedAudits().forEach((switchNumber, audit) -> {
-            String detail =
-                    "entries or meters missing or altered: " + audit.result().missingCount() + "; unexpected: "
-                            + audit.result().unexpectedCount();
+            String detail = "entries or meters missing or altered: "
+                    + (audit.result().missingCount() + audit.result().repairedMeterCount()) + "; unexpected: "
+                    + audit.result().unexpectedCount();
             addAlarm(Kind.SWITCH_TABLES_ALTERED, network.getSwitchId(switchNumber), detail);
         });
         context.switchFindings.getDuplicateAddresses().forEach((switchNumber, address) -> {
