@@ -55,14 +55,10 @@ public interface DataPlane {
 
     /**
      * The rules that a switch has, as the arguments that would put them. A label does not show whether it names a route or
-     * an endpoint, so each {@link LegStart} has both readings. A flow's rate is the least that gives its meter, and a
-     * hop's may exceed its reservation by the rounding of its flows' meters.
+     * an endpoint, so each {@link LegStart} has both readings. A rate is the reservation that gives the rule's meter.
      */
     record SwitchRules(
-            List<SegmentRule> segments, List<HopRule> hops, List<IngressRule> ingresses, IntSet blockedPorts) {
-        /** A reservation exceeds the rate that its meter shows by at most this. */
-        public static final int MAX_RATE_ERROR_KBPS = 3;
-    }
+            List<SegmentRule> segments, List<HopRule> hops, List<IngressRule> ingresses, IntSet blockedPorts) {}
 
     record SegmentRule(int label, int nextLabel, int outPort) {}
 

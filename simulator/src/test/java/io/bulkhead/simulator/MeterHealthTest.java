@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each host sends 51.2 kbit/s, which is within its flow's bandwidth, but needs 59 kbit/s with the room for labels. */
+/** Each host sends 51.2 kbit/s. */
 class MeterHealthTest {
     private static final String CHAIN = "200 a b e";
     private static final Map<String, String> REGIONS = Map.of("a", "west", "b", "west", "e", "east");
@@ -46,8 +46,8 @@ class MeterHealthTest {
     @CsvSource({"a,false", "e,false", "a,true", "b,true", "e,true"})
     void flowIsDegradedWhileItsMeterDropsPackets(String destination, boolean hasRegions) {
         ChainFixture fixture = new ChainFixture(Conditions.FAST, hasRegions ? REGIONS : Map.of(), CHAIN);
-        FlowSpec conforming = startFlow(fixture, destination, 59, 20_000);
-        FlowSpec metered = startFlow(fixture, destination, 52, 20_000);
+        FlowSpec conforming = startFlow(fixture, destination, 52, 20_000);
+        FlowSpec metered = startFlow(fixture, destination, 46, 20_000);
         List<PathRecord> paths = fixture.getRecord(metered).getPathsList();
 
         fixture.runForMs(15_000);
@@ -63,8 +63,8 @@ class MeterHealthTest {
     @Test
     void newLeaderReportsOnlyPresentDrops() {
         ChainFixture fixture = new ChainFixture(CHAIN);
-        FlowSpec ended = startFlow(fixture, "e", 52, 15_000);
-        FlowSpec continuing = startFlow(fixture, "e", 52, 100_000);
+        FlowSpec ended = startFlow(fixture, "e", 46, 15_000);
+        FlowSpec continuing = startFlow(fixture, "e", 46, 100_000);
         fixture.runForMs(80_000);
 
         fixture.cluster.getGroup("a").injectFault(Group.Fault.KILL, 1_000 * ChainFixture.MS, true);
@@ -237,7 +237,7 @@ class MeterHealthTest {
     @Test
     void meterHidesNoLossOnThePath() {
         ChainFixture fixture = new ChainFixture(CHAIN);
-        FlowSpec flow = startFlow(fixture, "e", 52, 30_000);
+        FlowSpec flow = startFlow(fixture, "e", 46, 30_000);
         fixture.runForMs(15_000);
         assertThat(getCause(fixture, flow)).isEqualTo(Cause.METER_EXCEEDED);
 
