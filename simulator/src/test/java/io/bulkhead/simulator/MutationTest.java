@@ -105,7 +105,12 @@ class MutationTest {
                 }
             }
         });
-        assertCaught(noDrain, MutationTest::changePath, Invariant.WHOLE_PATH);
+        Consumer<Simulation> changeSlowPath = simulation -> {
+            // The checker limits its rate of packets, so one is certain to be in flight only on a slow path.
+            simulation.fabric().getWires().forEach(wire -> simulation.fabric().setExtraLatency(wire, 5_000_000));
+            changePath(simulation);
+        };
+        assertCaught(noDrain, changeSlowPath, Invariant.WHOLE_PATH);
     }
 
     @Test
