@@ -105,14 +105,14 @@ public final class Difference {
 
     /** Leaves out the deviations of the meters for which {@code isExcluded} returns true. */
     public void excludeDeviations(Predicate<byte[]> isExcluded) {
-        meterDeviations.removeIf(deviation -> isExcluded.test(deviation.desired()));
+        meterDeviations.removeIf(deviation -> isExcluded.test(deviation.desired));
     }
 
     /** Adds a modification of each meter whose deviation is not known to be the switch's own. */
     public void rewriteMeters(MeterDeviations known) {
         meterDeviations.stream()
                 .filter(deviation -> !known.isCausedBySwitch(deviation))
-                .forEach(deviation -> meterWrites.add(ChangeSet.toModification(deviation.desired())));
+                .forEach(deviation -> meterWrites.add(ChangeSet.toModification(deviation.desired)));
         known.recordRewrite();
     }
 

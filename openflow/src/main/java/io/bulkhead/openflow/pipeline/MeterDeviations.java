@@ -17,7 +17,15 @@ public final class MeterDeviations {
     private static final long MAX_RATE_STEP = 64;
 
     /** The meter-mod that was sent, and what the switch reports. */
-    record Deviation(byte[] desired, byte[] actual) {}
+    static final class Deviation {
+        final byte[] desired;
+        final byte[] actual;
+
+        Deviation(byte[] desired, byte[] actual) {
+            this.desired = desired;
+            this.actual = actual;
+        }
+    }
 
     private enum State {
         FOUND,

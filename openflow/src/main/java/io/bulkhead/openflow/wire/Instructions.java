@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.wire;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -109,15 +110,16 @@ final class Instructions {
      * fields may pass only each other.
      */
     private static Object[] sortActionList(byte[] instruction) {
-        record RankedAction(int outputCount, int stackChangeCount, long target, byte[] action) {}
+        record RankedAction(int outputCount, int stackChangeCount, long target, ByteBuffer action) {}
         List<RankedAction> actions = new ArrayList<>();
         int outputCount = 0;
         int stackChangeCount = 0;
-        for (byte[] action : splitItems(instruction, MIN_LENGTH)) {
-            switch (getType(action)) {
+        for (byte[] bytes : splitItems(instruction, MIN_LENGTH)) {
+            ByteBuffer action = ByteBuffer.wrap(bytes);
+            switch (getType(bytes)) {
                 case SET_QUEUE -> actions.add(new RankedAction(outputCount, -1, 0, action));
                 case SET_FIELD -> {
-                    long header = Wire.readU32(action, BODY_OFFSET);
+                    long header = Wire.readU32(bytes, BODY_OFFSET);
                     boolean isAddress = Field.ETH_DST.hasHeader(header) || Field.ETH_SRC.hasHeader(header);
                     actions.add(new RankedAction(outputCount, isAddress ? -1 : stackChangeCount, header, action));
                 }
