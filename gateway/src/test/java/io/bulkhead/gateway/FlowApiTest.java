@@ -86,7 +86,7 @@ class FlowApiTest extends GatewayTestBase {
 
         assertThat(stream.get().raw().body())
                 .contains("\nid: 1\nevent: position\ndata: {}\n\n")
-                .doesNotContain("data:");
+                .doesNotContain("event: flow");
     }
 
     @Test
