@@ -2,12 +2,10 @@ package io.bulkhead.allocation;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import io.bulkhead.allocation.Findings.CorrectedRequest;
 import io.bulkhead.routing.Condition;
 import io.bulkhead.routing.IntSets;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** The capacity that a flow lacks: these boundary links are too full for it, and these {@link Condition}s of children are true. */
 public final class Cut {
@@ -15,16 +13,9 @@ public final class Cut {
         boolean isTrue(int domain, long conditionId);
     }
 
-    record ChildCondition(CorrectedRequest answer, long id) {
-        int domain() {
-            return answer.domain();
-        }
-    }
+    record ChildCondition(int domain, long id) {}
 
-    final RequestFactory requests;
-
-    /** Those that have the conditions. */
-    final List<CorrectedRequest> answers;
+    private final RequestFactory requests;
 
     private final int[] directedLinks;
     private final int[] domains;
@@ -32,7 +23,7 @@ public final class Cut {
 
     Cut(RequestFactory requests, BitSet directedLinks, List<ChildCondition> conditions) {
         this.requests = requests;
-        answers = conditions.stream().map(ChildCondition::answer).toList();
+
         this.directedLinks = directedLinks.stream().toArray();
         domains = conditions.stream().mapToInt(ChildCondition::domain).toArray();
         conditionIds = conditions.stream().mapToLong(ChildCondition::id).toArray();
@@ -54,15 +45,6 @@ public final class Cut {
             }
         }
         return relievedDomain;
-    }
-
-    /** Returns whether {@code newAnswers} repeat each of its conditions. */
-    boolean isConfirmedBy(List<CorrectedRequest> newAnswers) {
-        return IntStream.range(0, domains.length)
-                .allMatch(index -> newAnswers.stream()
-                        .anyMatch(answer -> answer.domain() == domains[index]
-                                && (answer.correction().getCutConditionId() == conditionIds[index]
-                                        || answer.correction().getBoundsConditionId() == conditionIds[index])));
     }
 
     /** Returns a hash of what it says, which flows with the same bandwidth and credits share. */

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /** What the answers of one negotiation have shown beyond the advertised costs. */
 final class Findings {
@@ -22,6 +24,9 @@ final class Findings {
     final List<Correction> corrections = new ArrayList<>();
     final List<CorrectedRequest> correctedRequests = new ArrayList<>();
     final List<SrlgConflict> srlgConflicts = new ArrayList<>();
+
+    /** Those of {@link #corrections} that were taken over from an earlier refusal. */
+    final List<Premise> premises = new ArrayList<>(0);
 
     /** One conflict for each two domains that had too many. The paths must not use both as transit domains. */
     final List<SrlgConflict> incompatibilities = new ArrayList<>();
@@ -102,14 +107,35 @@ final class Findings {
         return correction;
     }
 
-    /** {@code other} must be conclusive, and for the same requests. */
-    void addAnswers(Findings other) {
-        corrections.addAll(other.corrections);
-        correctedRequests.addAll(other.correctedRequests);
-        fullDomains.or(other.fullDomains);
-        other.srlgConflicts.stream()
-                .filter(conflict -> !srlgConflicts.contains(conflict))
-                .forEach(this::addSrlgConflict);
+    /** The premises must be for the same requests. */
+    void addPremises(List<Premise> added, List<SrlgConflict> conflicts) {
+        for (Premise premise : added) {
+            premises.add(premise);
+            corrections.add(premise.bounds());
+            if (premise.isCapacityLimited()) {
+                fullDomains.set(premise.getDomain());
+            }
+        }
+        conflicts.stream().filter(conflict -> !srlgConflicts.contains(conflict)).forEach(this::addSrlgConflict);
+    }
+
+    /** Returns {@link #premises}, and one more for each correction that has conditions. */
+    List<Premise> listPremises(Function<CorrectedRequest, Premise> converter) {
+        return Stream.concat(
+                        premises.stream(),
+                        correctedRequests.stream()
+                                .filter(CorrectedRequest::hasConditions)
+                                .map(converter))
+                .toList();
+    }
+
+    /** Returns the domains with a correction that depended on capacity, and has no conditions. */
+    int[] findUnwatchedDomains() {
+        return correctedRequests.stream()
+                .filter(request -> request.correction().getCapacityLimited() && !request.hasConditions())
+                .mapToInt(CorrectedRequest::domain)
+                .distinct()
+                .toArray();
     }
 
     void addSrlgConflict(SrlgConflict conflict) {
@@ -145,6 +171,7 @@ final class Findings {
     void discardAnswers(IntPredicate isObsolete) {
         corrections.removeIf(correction -> isObsolete.test(correction.domain()));
         correctedRequests.removeIf(request -> isObsolete.test(request.domain()));
+        premises.removeIf(premise -> isObsolete.test(premise.getDomain()));
         failures.removeIf(isObsolete);
         discardExclusions();
     }

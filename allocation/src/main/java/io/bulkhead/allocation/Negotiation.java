@@ -47,10 +47,9 @@ public final class Negotiation {
             this(heldPaths, survivor, singlePath, avoidedDomains, avoidedLinks, List.of(), false);
         }
 
-        boolean avoidsSameElements(Options other) {
-            return avoidedDomains.equals(other.avoidedDomains)
-                    && avoidedLinks.equals(other.avoidedLinks)
-                    && avoidedCrossings.equals(other.avoidedCrossings);
+        Options omitSurvivor() {
+            return new Options(
+                    heldPaths, null, singlePath, avoidedDomains, avoidedLinks, avoidedCrossings, keepsReservations);
         }
     }
 
@@ -58,8 +57,7 @@ public final class Negotiation {
     private final Options options;
     private final RelatedPaths related;
     private Shortage earlier = Shortage.NONE;
-    private boolean needsProof;
-    private @Nullable Planner trialPlanner;
+    private boolean needsConditions;
     private @Nullable TopologyView outsideView;
     private @Nullable Planner planner;
 
@@ -74,22 +72,21 @@ public final class Negotiation {
         this.related = related;
     }
 
-    /**
-     * Before the first {@code advance}, has the negotiation begin with the requests that led to an earlier refusal of the
-     * flow. Only in the same topology, and without a survivor or holds.
-     */
-    public void replayRefusal(Shortage shortage) {
+    /** Before the first {@code advance}, takes over what an earlier refusal of the flow has learned, if the search is the same. */
+    public void assumePremises(Shortage shortage) {
         earlier = shortage;
     }
 
-    /** Before the first {@code advance}, takes over the corrections of {@code trial}, which has just agreed without a survivor. */
-    public void adoptTrial(Negotiation trial) {
-        trialPlanner = trial.planner;
+    /** Before the first {@code advance}, has the children say under which conditions their corrections hold. */
+    public void requestConditions() {
+        needsConditions = true;
     }
 
-    /** Before the first {@code advance}, asks for a {@link RefusalProof} with a refusal, which costs a few more searches. */
-    public void requestProof() {
-        needsProof = true;
+    /** Says that the holds of the last Ask are released, so the next {@code advance} searches again. The corrections stay. */
+    public void discardHolds() {
+        if (planner != null) {
+            planner.discardHolds();
+        }
     }
 
     /** Before the first {@code advance}, permits {@link Step.Escalated}. {@code view} is from {@link TopologyView#withOutsideCosts}. */
@@ -148,10 +145,7 @@ public final class Negotiation {
     private Planner getPlanner(TopologyView view) {
         if (planner == null) {
             planner = new Planner(
-                    Demand.resolveSpec(view.topology, spec), options, related, earlier, needsProof, outsideView);
-            if (trialPlanner != null) {
-                planner.adoptTrial(trialPlanner);
-            }
+                    Demand.resolveSpec(view.topology, spec), options, related, earlier, needsConditions, outsideView);
         }
         return planner;
     }

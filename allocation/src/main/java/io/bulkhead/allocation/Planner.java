@@ -50,8 +50,9 @@ final class Planner {
     private final Shortage earlier;
     private final @Nullable TopologyView outsideView;
 
-    private @Nullable Replay replay;
-    private @Nullable Findings trialFindings;
+    /** {@link #earlier} is about new paths only, so it applies once there is no survivor. */
+    private boolean hasAssumedPremises;
+
     private final @Nullable PathRecord initialSurvivor;
     private @Nullable PathRecord survivor;
     private @Nullable Candidate candidate;
@@ -69,9 +70,9 @@ final class Planner {
             Options options,
             RelatedPaths related,
             Shortage earlier,
-            boolean needsProof,
+            boolean needsConditions,
             @Nullable TopologyView outsideView) {
-        findings.needsConditions = needsProof;
+        findings.needsConditions = needsConditions;
         this.outsideView = outsideView;
         this.demand = demand;
         this.options = options;
@@ -79,33 +80,27 @@ final class Planner {
         search = new CandidateSearch(demand, options, related, findings);
         survivor = search.needsPair() ? options.survivor() : null;
         initialSurvivor = survivor;
-        boolean isRetry = earlier.appliesTo(requests, search.needsPair());
-        this.earlier = isRetry ? earlier : Shortage.NONE;
-        replay = isRetry && earlier.correctedRequests != null ? new Replay(demand, earlier.correctedRequests) : null;
+        Shortage.Problem problem = earlier.problem;
+        boolean isSameProblem =
+                problem != null && problem.requests().equals(requests) && problem.isForPair() == search.needsPair();
+        this.earlier = isSameProblem ? earlier : Shortage.NONE;
+        assumePremises();
     }
 
-    /** The trial's corrections are about two new paths, so they apply only once there is no survivor. */
-    void adoptTrial(Planner trial) {
-        if (trial.initialSurvivor == null
-                && trial.requests.equals(requests)
-                && trial.search.needsPair() == search.needsPair()
-                && !trial.findings.isInconclusive()) {
-            trialFindings = trial.findings;
-            addTrialFindings();
+    private void assumePremises() {
+        if (earlier.problem != null && survivor == null && !hasAssumedPremises) {
+            hasAssumedPremises = true;
+            findings.addPremises(earlier.premises, earlier.problem.srlgConflicts());
         }
     }
 
-    private void addTrialFindings() {
-        if (trialFindings != null && survivor == null) {
-            findings.addAnswers(trialFindings);
-            trialFindings = null;
-        }
+    void discardHolds() {
+        candidate = null;
+        answered = null;
     }
 
     void addAnswer(int domain, LegAnswer answer) {
-        if (replay != null) {
-            replay.addAnswer(domain, answer);
-        }
+
         DomainPlan plan = candidate == null ? null : candidate.findPlan(domain);
         if (plan != null) {
             plan.setAnswer(answer);
@@ -114,11 +109,7 @@ final class Planner {
 
     Step advance(TopologyView view, long[] residualKbps, boolean isBrief) {
         earlierNodeCount = search.getNodeCount();
-        Step step = replay == null ? null : advanceReplay(replay, view, residualKbps);
-        if (step == null) {
-            replay = null;
-            step = closeRound(view);
-        }
+        Step step = closeRound(view);
         if (step != null) {
             return step;
         }
@@ -145,7 +136,10 @@ final class Planner {
         }
         if (next == null) {
             fullLinks.clear();
-            IntPredicate recordingTest = link -> hasCapacity.test(link) || recordFullLink(link);
+            IntPredicate recordingTest = recordFullLinks(hasCapacity, fullLinks);
+            if (askCount == 0 && hasAssumedPremises && isStillRefused(view, recordingTest)) {
+                return refuse(view, hasCapacity, isBrief);
+            }
             next = isBrief
                     ? search.findCandidateBriefly(view, recordingTest)
                     : search.findCandidate(view, recordingTest);
@@ -158,9 +152,7 @@ final class Planner {
             return searchCandidate(view, hasCapacity, isBrief);
         }
         if (next == null) {
-            return isBrief && (findings.needsConditions || search.needsLongExplanation(view))
-                    ? new Step.Deferred(() -> createRefusal(view, hasCapacity))
-                    : createRefusal(view, hasCapacity);
+            return refuse(view, hasCapacity, isBrief);
         }
         if (isDetour(next, hasCapacity)) {
             return new Step.Escalated();
@@ -168,7 +160,9 @@ final class Planner {
         if (askCount++ >= maxRoundCount) {
             String detail = "the domains agreed on no paths in " + maxRoundCount + " rounds";
             return new Step.Refused(
-                    Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), createShortage(null, null), true);
+                    Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail),
+                    createShortage(findings.listPremises(Premise::ofBounds), fullLinks, null),
+                    true);
         }
         return askDomains(next);
     }
@@ -190,19 +184,17 @@ final class Planner {
         return demand.topology().hasRegions() || demand.topology().getOutsideDomain() != BoundaryTopology.NO_DOMAIN;
     }
 
-    /** Returns null if a search must follow. With the same corrections and full links, it would only repeat the last. */
-    private @Nullable Step advanceReplay(Replay running, TopologyView view, long[] residualKbps) {
-        Step step = running.advance(view, findings);
-        if (step != null || earlier.refusal == null) {
-            return step;
-        }
-        RefusalProof proof = earlier.findProof();
-        boolean isUnchanged = proof == null
-                ? !running.isChanged() && !findings.needsConditions && earlier.findRelievedLink(residualKbps) < 0
-                : proof.options().avoidsSameElements(options)
-                        && proof.cut().isConfirmedBy(findings.correctedRequests)
-                        && proof.cut().findRelievedLink(residualKbps) < 0;
-        return isUnchanged ? new Step.Refused(earlier.refusal, earlier, false) : null;
+    /** Counts only the links of {@link #earlier} as full, so that a refusal watches fewer links after each recheck. */
+    private boolean isStillRefused(TopologyView view, IntPredicate hasCapacity) {
+        return search.findCandidateBriefly(view, link -> !earlier.hasDirectedLink(link) || hasCapacity.test(link))
+                        == null
+                && !search.isTruncated();
+    }
+
+    private Step refuse(TopologyView view, IntPredicate hasCapacity, boolean isBrief) {
+        return isBrief && search.needsLongExplanation(view)
+                ? new Step.Deferred(() -> createRefusal(view, hasCapacity))
+                : createRefusal(view, hasCapacity);
     }
 
     void recordContention(long[] residualKbps) {
@@ -232,22 +224,44 @@ final class Planner {
         Refusal refusal = earlier.refusal != null && isCapacityLimited && isComplete
                 ? earlier.refusal
                 : search.explainRefusal(view, hasCapacity, isCapacityLimited);
-        RefusalProof proof = findings.needsConditions
-                ? new ProofBuilder(requests, options, view, findings)
-                        .buildProof(fullLinks, isComplete, askCount == 0 && earlier.findProof() != null)
-                : null;
         return new Step.Refused(
-                refusal, createShortage(isComplete ? refusal : null, proof), hasDroppedDomains && proof == null);
+                refusal, findShortage(view, hasCapacity, isComplete ? refusal : null), hasDroppedDomains);
     }
 
-    private Shortage createShortage(@Nullable Refusal refusal, @Nullable RefusalProof proof) {
-        return new Shortage(fullLinks, findings, requests, search.needsPair(), refusal, proof);
+    /** Leaves out the latencies of the new corrections, if their unreachable legs alone leave no paths. */
+    private Shortage findShortage(TopologyView view, IntPredicate hasCapacity, @Nullable Refusal refusal) {
+        List<Premise> cuts = findings.listPremises(Premise::ofCut);
+        if (cuts.size() > findings.premises.size()) {
+            Findings cutFindings = new Findings();
+            cutFindings.addPremises(cuts, findings.srlgConflicts);
+            CandidateSearch cutSearch = new CandidateSearch(demand, options, requests.related(), cutFindings);
+            BitSet cutLinks = new BitSet();
+            if (cutSearch.findCandidateBriefly(view, recordFullLinks(hasCapacity, cutLinks)) == null
+                    && !cutSearch.isTruncated()) {
+                return createShortage(cuts, cutLinks, refusal);
+            }
+        }
+        return createShortage(findings.listPremises(Premise::ofBounds), fullLinks, refusal);
     }
 
-    /** Returns false, as the link's capacity test did. */
-    private boolean recordFullLink(int directedLink) {
-        fullLinks.set(directedLink);
-        return false;
+    private Shortage createShortage(List<Premise> premises, BitSet links, @Nullable Refusal refusal) {
+        return new Shortage(
+                new Shortage.Problem(requests, options, search.needsPair(), List.copyOf(findings.srlgConflicts)),
+                links.stream().toArray(),
+                premises,
+                findings.findUnwatchedDomains(),
+                refusal);
+    }
+
+    /** Returns {@code hasCapacity}, which also adds the links that fail it to {@code links}. */
+    private static IntPredicate recordFullLinks(IntPredicate hasCapacity, BitSet links) {
+        return link -> {
+            boolean isFree = hasCapacity.test(link);
+            if (!isFree) {
+                links.set(link);
+            }
+            return isFree;
+        };
     }
 
     /** Reads the answers, and returns the final step if no search is needed. */
@@ -311,7 +325,7 @@ final class Planner {
         findings.discardAnswers(domain -> hasLegIn(discarded, domain));
         survivor = null;
         candidate = null;
-        addTrialFindings();
+        assumePremises();
     }
 
     /** Starts the search again from the survivor. */

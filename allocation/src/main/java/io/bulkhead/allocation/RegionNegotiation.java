@@ -178,7 +178,8 @@ public final class RegionNegotiation {
                 request.requests,
                 fullLinks,
                 findings.correctedRequests.stream()
-                        .map(asked -> new Cut.ChildCondition(asked, getConditionId.applyAsLong(asked.correction())))
+                        .map(asked ->
+                                new Cut.ChildCondition(asked.domain(), getConditionId.applyAsLong(asked.correction())))
                         .distinct()
                         .toList());
     }

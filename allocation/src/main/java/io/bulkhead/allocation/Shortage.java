@@ -1,85 +1,123 @@
 package io.bulkhead.allocation;
 
+import io.bulkhead.allocation.Findings.SrlgConflict;
+import io.bulkhead.allocation.Negotiation.Options;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.routing.IntSets;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a refused flow lacked capacity. Its searches tested no other full link, so in the same topology the refusal
- * holds until one of these boundary links, or the interior of one of these domains, has room for it.
+ * What a failed search met: full boundary links, and the children's corrections. These are lower bounds, so in the same
+ * topology the flow has no paths until one of them lapses.
  */
 public final class Shortage {
-    public static final Shortage NONE = new Shortage(new BitSet(), new Findings(), null, false, null, null);
+    public static final Shortage NONE = new Shortage(null, IntSets.EMPTY, List.of(), IntSets.EMPTY, null);
 
-    /** A longer list may have gathered requests that no longer matter, and is dropped. */
-    private static final int MAX_REPLAY_COUNT = 10;
+    /** The input of the search. {@code srlgConflicts} only choose branches, which cover every pair. */
+    record Problem(RequestFactory requests, Options options, boolean isForPair, List<SrlgConflict> srlgConflicts) {}
 
-    private final int[] directedLinks;
-    private final int[] domains;
-    /** Null if there are no links to test. */
-    private final @Nullable RequestFactory requests;
+    final @Nullable Problem problem;
+    final List<Premise> premises;
 
-    private final boolean isForPair;
-    private final @Nullable RefusalProof proof;
-
-    /** Null unless the search was complete. */
+    /** Null unless the search was complete, and the topology is the same. */
     final @Nullable Refusal refusal;
 
-    /** Those of the proof. Without one, all of them, or null if there were too many. */
-    final @Nullable List<Findings.CorrectedRequest> correctedRequests;
+    private final int[] directedLinks;
+
+    /** The children with a correction that depended on capacity, and had no condition. */
+    private final int[] unwatchedDomains;
 
     Shortage(
-            BitSet directedLinks,
-            Findings findings,
-            @Nullable RequestFactory requests,
-            boolean isForPair,
-            @Nullable Refusal refusal,
-            @Nullable RefusalProof proof) {
-        this.proof = proof;
+            @Nullable Problem problem,
+            int[] directedLinks,
+            List<Premise> premises,
+            int[] unwatchedDomains,
+            @Nullable Refusal refusal) {
+        this.problem = problem;
+        this.directedLinks = directedLinks;
+        this.premises = premises;
+        this.unwatchedDomains = unwatchedDomains;
         this.refusal = refusal;
-        this.isForPair = isForPair;
-        if (proof != null) {
-            correctedRequests = proof.cut().answers;
-        } else {
-            correctedRequests = findings.correctedRequests.size() > MAX_REPLAY_COUNT
-                    ? null
-                    : List.copyOf(findings.correctedRequests);
-        }
-        this.directedLinks = directedLinks.stream().toArray();
-        domains = findings.fullDomains.stream().toArray();
-        this.requests = requests;
     }
 
+    /** Returns whether more capacity would change nothing. */
     public boolean isEmpty() {
-        return directedLinks.length == 0 && domains.length == 0;
+        return directedLinks.length == 0
+                && unwatchedDomains.length == 0
+                && premises.stream().noneMatch(Premise::isCapacityLimited);
     }
 
-    public @Nullable RefusalProof findProof() {
-        return proof;
-    }
-
-    /** Returns one of its domains that satisfies {@code predicate}, or -1. */
-    public int findDomain(IntPredicate predicate) {
-        return IntSets.findMatch(domains, predicate);
+    /** Returns whether the flow lacked capacity inside {@code domain}. */
+    public boolean hasDomain(int domain) {
+        return findUnwatchedDomain(candidate -> candidate == domain) >= 0
+                || premises.stream().anyMatch(premise -> premise.isCapacityLimited() && premise.getDomain() == domain);
     }
 
     /** Returns whether it has a direction of the boundary link {@code link}. */
     public boolean hasLink(int link) {
-        return IntSets.findMatch(directedLinks, directedLink -> directedLink >> 1 == link) >= 0;
+        return hasDirectedLink(2 * link) || hasDirectedLink(2 * link + 1);
     }
 
-    /** Returns one of its directed links that has room in {@code residualsKbps}, or -1. */
-    public int findRelievedLink(long[] residualsKbps) {
-        return requests == null
+    boolean hasDirectedLink(int directedLink) {
+        return Arrays.binarySearch(directedLinks, directedLink) >= 0;
+    }
+
+    /** Returns a child that satisfies {@code predicate}, and can report only that it has more capacity somewhere; or -1. */
+    public int findUnwatchedDomain(IntPredicate predicate) {
+        return IntSets.findMatch(unwatchedDomains, predicate);
+    }
+
+    /** Returns one of its directed links that has room in {@code availableKbps} and satisfies {@code filter}, or -1. */
+    public int findRelievedLink(long[] availableKbps, IntPredicate filter) {
+        return problem == null || directedLinks.length == 0
                 ? -1
-                : IntSets.findMatch(directedLinks, requests.createCapacityTest(residualsKbps, IntSets.EMPTY));
+                : IntSets.findMatch(
+                        directedLinks,
+                        problem.requests()
+                                .createCapacityTest(availableKbps, IntSets.EMPTY)
+                                .and(filter));
     }
 
-    /** Returns whether a negotiation with these arguments poses the same problem as the one that was refused. */
-    boolean appliesTo(RequestFactory newRequests, boolean needsPair) {
-        return newRequests.equals(requests) && needsPair == isForPair;
+    /** Returns a child whose condition is false, or -1. It tests every condition. */
+    public int findRelievedDomain(Cut.ConditionTest conditions) {
+        int relievedDomain = -1;
+        for (Premise premise : premises) {
+            if (!conditions.isTrue(premise.getDomain(), premise.conditionId())) {
+                relievedDomain = premise.getDomain();
+            }
+        }
+        return relievedDomain;
+    }
+
+    /** Returns what is left without the corrections that have lapsed, or that cannot be tested. */
+    public Shortage retainPremises(Cut.ConditionTest conditions, boolean isSameTopology) {
+        return new Shortage(
+                problem,
+                directedLinks,
+                premises.stream()
+                        .filter(premise -> conditions.isTrue(premise.getDomain(), premise.conditionId()))
+                        .toList(),
+                IntSets.EMPTY,
+                isSameTopology ? refusal : null);
+    }
+
+    /**
+     * Returns the same search under these premises, or null if there was no search. Its first step is {@link Step.Refused}
+     * if the flow still has no paths, and costs no round. Its survivor is left out, since a new pair may use its capacity.
+     */
+    public @Nullable Negotiation createRecheck() {
+        if (problem == null) {
+            return null;
+        }
+        Negotiation recheck = new Negotiation(
+                problem.requests().demand().spec(),
+                problem.options().omitSurvivor(),
+                problem.requests().related());
+        recheck.assumePremises(this);
+        recheck.requestConditions();
+        return recheck;
     }
 }

@@ -12,7 +12,6 @@ package io.bulkhead.controller;
  * @param pendingDelayNs a damaged flow is published as pending only if its repair takes this long
  * @param busyUpdateCount with more updates than this, the parent sends fewer and larger messages
  * @param maxStartsPerStep keeps steps short, so that the first flows of a storm are installed while the last still wait
- * @param maxRetryCount most retries fail again, so only this many are in progress at a time
  * @param planEntriesPerFlow the budget of all contingency plans together, unless the inventory has one
  * @param minPlannedFlowCount a risk with fewer flows is negotiated in a few rounds, and gets no plan
  * @param maxWithheldEntryCount entries yield to a more urgent flow and are negotiated, which would take seconds for more than this
@@ -26,14 +25,13 @@ public record Settings(
         long pendingDelayNs,
         int busyUpdateCount,
         int maxStartsPerStep,
-        int maxRetryCount,
         int planEntriesPerFlow,
         int minPlannedFlowCount,
         int maxWithheldEntryCount) {
     private static final long MS = 1_000_000;
 
-    public static final Settings DEFAULTS = new Settings(
-            100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 2_000, 4_096, 512, 3, 50, 1_024);
+    public static final Settings DEFAULTS =
+            new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 2_000, 4_096, 3, 50, 1_024);
 
     public Settings withPlans(int entriesPerFlow, int minFlowCount) {
         return withPlans(entriesPerFlow, minFlowCount, maxWithheldEntryCount);
@@ -49,7 +47,6 @@ public record Settings(
                 pendingDelayNs,
                 busyUpdateCount,
                 maxStartsPerStep,
-                maxRetryCount,
                 entriesPerFlow,
                 minFlowCount,
                 maxWithheldCount);

@@ -138,6 +138,7 @@ class ArchitectureTest {
         List<String> layers = List.of(
                 "..parent.state",
                 "..parent.child",
+                "..parent.allocation",
                 "..parent.recovery",
                 "..parent.update",
                 "..parent.detection",

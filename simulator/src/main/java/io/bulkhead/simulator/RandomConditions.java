@@ -43,7 +43,6 @@ final class RandomConditions {
                 drawDurationNs(defaults.pendingDelayNs(), 5, 2_000),
                 drawCount(defaults.busyUpdateCount()),
                 drawCount(defaults.maxStartsPerStep()),
-                drawCount(defaults.maxRetryCount()),
                 Settings.DEFAULTS.planEntriesPerFlow(),
                 1,
                 defaults.maxWithheldEntryCount());

@@ -18,7 +18,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The flows of one cut compete for two detours from a to z. The shorter one crosses b. Flows from s enter a first. */
 class ContendedRepairTest {
@@ -41,19 +40,16 @@ class ContendedRepairTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowThatFindsABoundaryLinkFullPrecedesALowerPriorityOnTheSecondDetour() {
         assertSecondSearchPrecedesLowerPriority(false);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowThatFindsAnInteriorLinkFullPrecedesALowerPriorityOnTheSecondDetour() {
         assertSecondSearchPrecedesLowerPriority(true);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowWhoseSourceDomainFailsOverAtTheCutPrecedesLowerPriorities() {
         assertThat(cutWithUrgentFlowFromS(true)).contains(7);
     }

@@ -51,7 +51,6 @@ class RefusalReasonTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void latencyBoundIsTheReasonAgainAfterAFailoverOfTheSourceRegion() {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST, Map.of("a", "west", "b", "west", "c", "east", "d", "east"), "200 a b c d");

@@ -29,8 +29,8 @@ class RefusalRetryTest {
     /** An interior link has room for ten such flows. */
     private static final int BANDWIDTH_KBPS = 100_000;
 
-    private static final Conditions ONE_RETRY_AT_A_TIME = Conditions.FAST.withSettings(
-            new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 0, 4_096, 1, 0, 50, 1_024));
+    private static final Conditions ALWAYS_BUSY = Conditions.FAST.withSettings(
+            new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 0, 4_096, 0, 50, 1_024));
 
     @ParameterizedTest
     @CsvSource({"false, costs", "true, costs", "false, tokens", "true, tokens"})
@@ -103,7 +103,7 @@ class RefusalRetryTest {
     }
 
     @Test
-    void flowsThatAPlanHasRefusedHoldNoCapacityAfterItsActivation() {
+    void flowsThatAPlanHasRefusedAreNegotiatedOnceAfterItsActivation() {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST.withSettings(Settings.DEFAULTS.withPlans(20, 1)),
                 "100 a x e",
@@ -118,14 +118,16 @@ class RefusalRetryTest {
 
         assertThat(fixture.getParentMetric("bulkhead_plan_activations_total")).isOne();
         assertThat(flows).filteredOn(fixture::isForwarding).hasSize(1);
-        assertThat(reserves).hasSize(flows.size() - 1).allMatch(Reserve::getDryRun);
+        assertThat(reserves)
+                .extracting(Reserve::getFlowKey)
+                .doesNotHaveDuplicates()
+                .hasSize(flows.size() - 1);
     }
 
     @Test
     void failingRetriesDoNotStarveALowerPriority() {
-        ChainFixture fixture = new ChainFixture(ONE_RETRY_AT_A_TIME, "200/9000000 a e", "200 s t");
+        ChainFixture fixture = new ChainFixture(ALWAYS_BUSY, "200/9000000 a e", "200 s t");
         disableConditions(fixture);
-        // One pass over these takes about 5 s.
         for (int index = 0; index < REFUSED_COUNT / 2; index++) {
             fixture.putFlow(
                     fixture.createFlow("a", "e")
@@ -151,7 +153,7 @@ class RefusalRetryTest {
 
     @Test
     void flowsThatNeedAReleasedDomainDoNotWaitForEachOther() {
-        ChainFixture fixture = new ChainFixture(ONE_RETRY_AT_A_TIME, "200 a x e", "200 e y z");
+        ChainFixture fixture = new ChainFixture(ALWAYS_BUSY, "200 a x e", "200 e y z");
         fixture.quarantineDomain("x");
         List<FlowSpec> flows = new ArrayList<>();
         for (int index = 0; index < REFUSED_COUNT; index++) {
@@ -168,7 +170,7 @@ class RefusalRetryTest {
     }
 
     @Test
-    void attemptAfterATrialDoesNotRepeatItsRejectedRequests() {
+    void retryDoesNotRepeatRequestsWhoseRejectionsStillHold() {
         ChainFixture fixture = new ChainFixture("100 a b e", "200 a c e", "200 s b t", "200 u c v");
         fixture.putFlow(fixture.createFlow("s", "t").setBandwidthKbps(10 * BANDWIDTH_KBPS), 300);
         FlowSpec wide = fixture.putFlow(fixture.createFlow("u", "v").setBandwidthKbps(10 * BANDWIDTH_KBPS), 300);
@@ -178,7 +180,7 @@ class RefusalRetryTest {
         fixture.deleteFlow(wide, 1_000);
 
         assertThat(fixture.isRoutedThrough(refused, "c")).isTrue();
-        assertThat(reserves).isNotEmpty().allMatch(Reserve::getDryRun);
+        assertThat(reserves).isEmpty();
     }
 
     /** Returns a live list of the requests to {@code domain} outside any plan. */

@@ -10,7 +10,6 @@ import io.bulkhead.simulator.cluster.Group;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of updates while a new leader of the parent waits for its children. */
 class WarmUpPriorityTest {
@@ -37,7 +36,6 @@ class WarmUpPriorityTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void urgentFlowThatNeedsAnAbsentDomainDelaysNoUnrelatedUpdate() {
         long controlMs = measureInstallationMsAfterFailover(0, "x");
         checkState(controlMs < measureInstallationMsAfterFailover(0) + TOLERANCE_MS);
@@ -46,7 +44,6 @@ class WarmUpPriorityTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void twoAbsentDomainsOfSixDelayNoUnrelatedUpdate() {
         long controlMs = measureInstallationMsAfterFailover(0, "x");
 

@@ -15,7 +15,6 @@ import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Equal flows of 8 priorities compete for three detours. One more flow, of priority 7, has no detour within its latency bound. */
 class WithheldPlanOrderTest {
@@ -30,7 +29,6 @@ class WithheldPlanOrderTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void cutWithoutAPlanKeepsTheOrderOfPriorities() {
         assertThat(findLowestInstalledPriority(0, false)).isEqualTo(4);
     }

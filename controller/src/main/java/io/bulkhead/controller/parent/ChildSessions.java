@@ -451,18 +451,14 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     }
 
     /**
-     * Returns whether updates may start. The warm-up stops them only while children are arriving, so that the few that stay
+     * Returns whether updates may start. The warm-up stops them only while children are arriving, so that those that stay
      * away delay no flow that has a path without them.
      */
     boolean mayStartUpdates(long nowNs) {
         if (!isWarmingUp(nowNs)) {
             return true;
         }
-        long absentCount = children.getAll().stream()
-                .filter(child -> !child.hasHadSession())
-                .count();
         return !engine.recovery.isActive()
-                && absentCount <= Math.max(1, children.getAll().size() / 4)
                 && nowNs - firstSessionNs >= environment.getSettings().deadlineNs() / 20;
     }
 

@@ -155,7 +155,7 @@ public final class Region implements Uplink.Child {
             uplink.closeOpenSession("the region has adopted decisions that the parent may lack");
         }
         ParentSession session = uplink.findOpenSession();
-        context.failures().getYieldingRepairs().resumeDueUpdates(session != null, nowNs);
+        planner.displacedRoutes.expireTraffic(session != null, nowNs);
         if (session == null) {
             orphanedRoutes.removeFailedRoutes(nowNs);
         }

@@ -19,7 +19,7 @@ import io.bulkhead.controller.uplink.ConditionTable;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Reserve;
-import io.bulkhead.routing.RepairRanks;
+import io.bulkhead.routing.Ranks;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -31,7 +31,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,10 @@ final class RegionPlanner {
             return round != null && round.findOutstanding(candidate -> candidate == domain) >= 0;
         }
 
+        int getRank() {
+            return (int) Math.min(Integer.toUnsignedLong(reserve.getRank()), Ranks.COUNT - 1);
+        }
+
         boolean isBidirectional() {
             return reserve.getRequest().getBidirectional();
         }
@@ -104,13 +110,13 @@ final class RegionPlanner {
         }
 
         /** Runs on a worker. */
-        void runSearch(TopologyView view, long[] searchedResidualsKbps) {
-            residualsKbps = searchedResidualsKbps;
+        void runSearch(TopologyView view) {
             step = negotiation.advance(view, residualsKbps);
         }
     }
 
     final ConditionTable conditions;
+    final DisplacedRoutes displacedRoutes;
     private final RegionContext context;
     private final RegionLegs legs;
     private final PinnedRegionLegs pinnedLegs;
@@ -150,6 +156,7 @@ final class RegionPlanner {
         this.pinnedLegs = pinnedLegs;
         this.holds = holds;
         this.report = report;
+        displacedRoutes = new DisplacedRoutes(context);
         blockedLinks = new BlockedLinks(context.topology());
         sessions = new Session[context.topology().getDomainCount()];
         checkedNs = context.environment().getTimeNs();
@@ -412,12 +419,14 @@ final class RegionPlanner {
         }
         runningSearchCount += searchable.size();
         TopologyView view = context.network().getView();
-        long[] residualsKbps = context.ledger().copyResidualsKbps();
+        Map<Integer, long[]> availableByRank = new HashMap<>();
+        for (Search search : searchable) {
+            search.residualsKbps = availableByRank.computeIfAbsent(
+                    search.request.getRank(), context.engine().getAllocator()::copyAvailableKbps);
+        }
         for (List<Search> task : Lists.partition(List.copyOf(searchable), SEARCHES_PER_TASK)) {
             context.environment()
-                    .runOnWorker(
-                            () -> task.forEach(search -> search.runSearch(view, residualsKbps)),
-                            () -> searched.addAll(task));
+                    .runOnWorker(() -> task.forEach(search -> search.runSearch(view)), () -> searched.addAll(task));
         }
         searchable.clear();
     }
@@ -454,7 +463,10 @@ final class RegionPlanner {
             return;
         }
         boolean isDryRun = request.reserve.getDryRun();
-        if (!isDryRun && (followsOwnRepair(request) || !holdLinks(request, ask.directedLinks()))) {
+        if (!isDryRun) {
+            displacedRoutes.onParentRequest(request.getRank());
+        }
+        if (!isDryRun && !holdLinks(request, ask.directedLinks())) {
             queueSearch(request);
             return;
         }
@@ -473,18 +485,13 @@ final class RegionPlanner {
                 .beginRound(template, ask.requests(), (round, lastDomain) -> onAnswered(request, round), nowNs);
     }
 
-    /** Returns whether a repair of the region's own has waited for the parent, and precedes {@code request}. It resumes in the next step. */
-    private boolean followsOwnRepair(Request request) {
-        return context.failures()
-                .getYieldingRepairs()
-                .beginParentRequest(Math.min(request.reserve.getRank(), RepairRanks.COUNT));
-    }
-
     /** Returns false, and keeps the earlier links, if {@code links} no longer have room. */
     private boolean holdLinks(Request request, int[] links) {
         int[] previous = setLinks(request, IntArrays.EMPTY_ARRAY);
-        boolean isAdmitted = Arrays.stream(links)
-                .allMatch(request.resolved.createCapacityTest(context.ledger().getResidualsKbps()));
+        boolean isAdmitted = links.length == 0
+                || Arrays.stream(links)
+                        .allMatch(request.resolved.createCapacityTest(
+                                context.engine().getAllocator().copyAvailableKbps(request.getRank())));
         setLinks(request, isAdmitted ? links : previous);
         return isAdmitted;
     }

@@ -1,12 +1,10 @@
 package io.bulkhead.controller.parent.child;
 
-import io.bulkhead.allocation.RefusalProof;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.ShortageWatch;
-import java.util.BitSet;
 import java.util.function.IntPredicate;
 
-/** Numbers the changes after which a refused flow may fit. An element is a domain or a boundary link, as in {@link RefusalProof}. */
+/** Numbers the changes after which a refused flow may fit. An element is a domain, by its number, or a boundary link. */
 public final class NetworkChanges {
     private final BoundaryTopology topology;
 
@@ -25,8 +23,12 @@ public final class NetworkChanges {
 
     NetworkChanges(BoundaryTopology topology) {
         this.topology = topology;
-        elementVersions = new long[RefusalProof.getLinkElement(topology, topology.getLinkCount())];
+        elementVersions = new long[getLinkElement(topology.getLinkCount())];
         capacityVersions = new long[topology.getDomainCount()][Integer.SIZE];
+    }
+
+    public int getLinkElement(int link) {
+        return topology.getDomainCount() + link;
     }
 
     public int getElementCount() {
@@ -58,7 +60,7 @@ public final class NetworkChanges {
 
     void onLinkUsable(int link) {
         topologyVersion = ++version;
-        elementVersions[RefusalProof.getLinkElement(topology, link)] = version;
+        elementVersions[getLinkElement(link)] = version;
     }
 
     public void onBandwidthsUnblocked(int domain, int bandwidthClasses) {
@@ -67,11 +69,9 @@ public final class NetworkChanges {
         }
     }
 
-    /** Returns the first of {@code elements} that has changed since {@code seenVersion} and satisfies {@code filter}, or -1. */
-    public int findChangedElement(BitSet elements, long seenVersion, IntPredicate filter) {
-        for (int element = topologyVersion > seenVersion ? elements.nextSetBit(0) : -1;
-                element >= 0;
-                element = elements.nextSetBit(element + 1)) {
+    /** Returns the first element that has changed since {@code seenVersion} and satisfies {@code filter}, or -1. */
+    public int findChangedElement(long seenVersion, IntPredicate filter) {
+        for (int element = 0; topologyVersion > seenVersion && element < elementVersions.length; element++) {
             if (elementVersions[element] > seenVersion && filter.test(element)) {
                 return element;
             }

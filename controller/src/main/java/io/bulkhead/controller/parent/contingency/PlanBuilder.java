@@ -3,21 +3,22 @@ package io.bulkhead.controller.parent.contingency;
 import io.bulkhead.allocation.Negotiation;
 import io.bulkhead.allocation.RelatedPaths;
 import io.bulkhead.allocation.Step;
+import io.bulkhead.controller.parent.allocation.Allocator;
+import io.bulkhead.controller.parent.allocation.Demand;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
-import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
-import io.bulkhead.controller.parent.update.Attempt;
-import io.bulkhead.controller.parent.update.Negotiator;
 import io.bulkhead.controller.parent.update.PlannedCommits;
 import io.bulkhead.controller.parent.update.RouteVerifier;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.routing.Ranks;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
@@ -31,7 +32,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Negotiates and probes the entries of one plan, by the ordinary negotiation inside its overlay. */
-final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>, RouteVerifier.Listener<Entry> {
+final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>, RouteVerifier.Listener<Entry> {
     /** Above every flow's key, so that a domain releases and credits nothing of a real flow. */
     private static final long HOLD_KEY_BIT = 1L << 61;
 
@@ -45,14 +46,13 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
 
     private static final int MIN_BULK_FLOW_COUNT = 128;
 
-    static final class EntryAttempt extends Attempt {
+    static final class EntryAttempt extends Demand {
         final Entry entry;
 
         /** A flow inside one domain leaves it only if it must. */
         boolean staysInterior;
 
         boolean isSinglePath;
-        boolean hasEnded;
 
         /** The queue that its entry came from. */
         final Queue<Entry> queue;
@@ -60,16 +60,16 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         RelatedPaths relatedPaths = RelatedPaths.NONE;
 
         EntryAttempt(Entry entry, Queue<Entry> queue, long holdKey) {
-            super(holdKey, entry.flow.getReverse() == null ? 0 : REVERSE_KEY_BIT | holdKey, entry.bandwidthKbps);
+            super(holdKey, entry.flow.getReverse() == null ? 0 : REVERSE_KEY_BIT | holdKey, entry.bandwidthKbps, 0);
             this.entry = entry;
             this.queue = queue;
-            planId = entry.plan.id;
+
             staysInterior = entry.flow.isLocal();
         }
 
         @Override
-        protected boolean isNegotiating() {
-            return !hasEnded;
+        protected void configureReserve(Reserve.Builder reserve) {
+            reserve.setPlan(entry.plan.id).setRank(Ranks.COUNT);
         }
 
         /** A survivor that a plan moves still forwards at the commit, so only a trial may use its capacity. */
@@ -79,17 +79,13 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         }
 
         @Override
-        protected boolean canAdmit(BoundaryLedger ledger, int[] links, boolean isReverse) {
+        protected long getCreditKbps(int directedLink, boolean isReverse) {
             Path credited = findCreditedPath();
-            Route route = credited == null ? null : credited.route;
-            return super.canAdmit(
-                    ledger,
-                    route == null
-                            ? links
-                            : Arrays.stream(links)
-                                    .filter(link -> !route.usesLink(isReverse ? link ^ 1 : link))
-                                    .toArray(),
-                    isReverse);
+            return credited != null
+                            && credited.route != null
+                            && credited.route.usesLink(isReverse ? directedLink ^ 1 : directedLink)
+                    ? entry.bandwidthKbps
+                    : 0;
         }
     }
 
@@ -105,7 +101,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
 
     private final ParentContext parent;
     private final PlannedCommits commits;
-    private final Negotiator<EntryAttempt> negotiator;
+    private final Allocator<EntryAttempt> allocator;
     private final boolean isTrial;
 
     /** For a trial: the entries whose paths it takes over. */
@@ -153,7 +149,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         preemptions = new Preemptions(plan);
         createdNs = parent.getTimeNs();
         countedSinceNs = createdNs;
-        negotiator = new Negotiator<>(parent, plan.overlay.ledger, this);
+        allocator = new Allocator<>(parent, plan.overlay.ledger, this);
         verifier = new RouteVerifier<>(parent, this);
         postponedEntries = new DelayQueue<>(getPostponementNs());
         avoidedUntilNs = new long[parent.topology().getDomainCount()];
@@ -316,7 +312,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
                 attempt.isSinglePath,
                 avoidedDomains,
                 avoidedLinks);
-        negotiator.beginNegotiation(
+        allocator.beginNegotiation(
                 attempt, new Negotiation(attempt.entry.flow.getSpec(), options, attempt.relatedPaths));
     }
 
@@ -336,7 +332,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         if (!attempts.isEmpty()) {
             plan.overlay.ledger.followBase();
         }
-        negotiator.advanceAttempts(plan.overlay::getView, nowNs);
+        allocator.advanceDemands(plan.overlay::getView, 0, nowNs);
     }
 
     @Override
@@ -371,7 +367,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
             beginNegotiation(attempt, nowNs);
         } else if (!isTrial && refused.refusal().getReason() == RefusalReason.DOMAIN_UNAVAILABLE) {
             postponeAttempt(attempt, nowNs);
-        } else if (refused.hasReachedLimit() && negotiator.extendLimits(attempt)) {
+        } else if (refused.hasReachedLimit() && allocator.extendLimits(attempt)) {
             return;
         } else if (!isTrial && refused.refusal().getReason() == RefusalReason.SEARCH_LIMIT) {
             // It proves nothing, so the flow is negotiated after the failure.
@@ -426,9 +422,9 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     }
 
     private void endAttempt(EntryAttempt attempt) {
-        attempt.hasEnded = true;
+
         attempts.remove(attempt);
-        negotiator.releaseHolds(attempt);
+        allocator.endDemand(attempt);
     }
 
     /** Ends the matching negotiations, and has their entries planned again. */

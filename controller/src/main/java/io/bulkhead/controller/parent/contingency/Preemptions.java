@@ -123,7 +123,7 @@ final class Preemptions {
     /** Returns a hash of the legs and directed links that {@code entry} has in {@code shortage}, or 0 if it has none. */
     private static long computeShortageKey(Entry entry, Shortage shortage) {
         long key = 0;
-        if (hasDomain(shortage, entry.flow.source.getDomain())) {
+        if (shortage.hasDomain(entry.flow.source.getDomain())) {
             for (PathRecord path : entry.newPaths) {
                 key = addToKey(key, path.getFirstLegId());
             }
@@ -134,16 +134,12 @@ final class Preemptions {
                 if (shortage.hasLink(route.links[hop] >> 1)) {
                     key = addToKey(key, route.links[hop]);
                 }
-                if (hasDomain(shortage, route.domains[hop + 1])) {
+                if (shortage.hasDomain(route.domains[hop + 1])) {
                     key = addToKey(key, route.getLegId(hop));
                 }
             }
         }
         return key;
-    }
-
-    private static boolean hasDomain(Shortage shortage, int domain) {
-        return shortage.findDomain(candidate -> candidate == domain) >= 0;
     }
 
     private static long addToKey(long key, long value) {

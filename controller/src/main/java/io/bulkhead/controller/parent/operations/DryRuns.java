@@ -4,19 +4,21 @@ import io.bulkhead.allocation.Negotiation;
 import io.bulkhead.allocation.RelatedPaths;
 import io.bulkhead.allocation.RelatedPaths.GroupPath;
 import io.bulkhead.allocation.Step;
+import io.bulkhead.controller.parent.allocation.Allocator;
+import io.bulkhead.controller.parent.allocation.Demand;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.DiversityGroup;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
-import io.bulkhead.controller.parent.update.Attempt;
-import io.bulkhead.controller.parent.update.Negotiator;
 import io.bulkhead.model.FlowOverlay;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Placement;
+import io.bulkhead.protocol.Reserve;
 import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.Ranks;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -25,17 +27,16 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Negotiates paths for requests that are only tried. The domains answer as for any flow, but nothing is held. */
-final class DryRuns implements Negotiator.Listener<DryRuns.DryRun> {
+final class DryRuns implements Allocator.Listener<DryRuns.DryRun> {
     /** Above every flow's key, so that a domain credits and releases nothing of a real flow. */
     private static final long FIRST_KEY = 1L << 62;
 
-    static final class DryRun extends Attempt {
+    static final class DryRun extends Demand {
         final FlowSpec spec;
         final List<PathRecord> heldPaths;
         final RelatedPaths relatedPaths;
         final boolean keepsReservations;
         final Consumer<Placement> onResult;
-        boolean isEnded;
 
         /** Set while a single path is sought for a local flow, which is enough if its endpoints share a switch. */
         @Nullable
@@ -48,31 +49,39 @@ final class DryRuns implements Negotiator.Listener<DryRuns.DryRun> {
                 RelatedPaths relatedPaths,
                 boolean keepsReservations,
                 Consumer<Placement> onResult) {
-            super(key, spec.getBidirectional() ? key + 1 : 0, spec.getBandwidthKbps());
+            super(
+                    key,
+                    spec.getBidirectional() ? key + 1 : 0,
+                    spec.getBandwidthKbps(),
+                    Ranks.computeRank(Ranks.Urgency.REQUESTED, spec.getPriority()));
             this.spec = spec;
             this.heldPaths = heldPaths;
             this.relatedPaths = relatedPaths;
             this.keepsReservations = keepsReservations;
             this.onResult = onResult;
-            isDryRun = true;
         }
 
         @Override
-        protected boolean isNegotiating() {
-            return !isEnded;
+        protected boolean isDryRun() {
+            return true;
+        }
+
+        @Override
+        protected void configureReserve(Reserve.Builder reserve) {
+            reserve.setRank(getRank());
         }
     }
 
     private final ParentContext parent;
     private final Supplier<BitSet> avoidedDomains;
-    private final Negotiator<DryRun> negotiator;
+    private final Allocator<DryRun> allocator;
     private final List<DryRun> runs = new ArrayList<>();
     private long nextKey = FIRST_KEY;
 
     DryRuns(ParentContext parent, Supplier<BitSet> avoidedDomains) {
         this.parent = parent;
         this.avoidedDomains = avoidedDomains;
-        negotiator = new Negotiator<>(parent, parent.ledger(), this);
+        allocator = new Allocator<>(parent, parent.ledger(), this);
     }
 
     int getCount() {
@@ -115,7 +124,7 @@ final class DryRuns implements Negotiator.Listener<DryRuns.DryRun> {
                 new BitSet(),
                 List.of(),
                 run.keepsReservations);
-        negotiator.beginNegotiation(run, new Negotiation(run.spec, options, run.relatedPaths));
+        allocator.beginNegotiation(run, new Negotiation(run.spec, options, run.relatedPaths));
     }
 
     void advanceRuns(long nowNs) {
@@ -126,7 +135,7 @@ final class DryRuns implements Negotiator.Listener<DryRuns.DryRun> {
                 blameDomain(run, lateDomain, "does not answer in time");
             }
         }
-        negotiator.advanceAttempts(parent.network()::getView, nowNs);
+        allocator.advanceDemands(parent.network()::getView, 0, nowNs);
     }
 
     @Override
@@ -169,7 +178,7 @@ final class DryRuns implements Negotiator.Listener<DryRuns.DryRun> {
     }
 
     private void endRun(DryRun run, Placement.Builder placement) {
-        run.isEnded = true;
+        allocator.endDemand(run);
         runs.remove(run);
         run.onResult.accept(placement.build());
     }

@@ -298,7 +298,7 @@ public final class Flow {
     }
 
     /** Returns the most that one of the flow's live paths reserves on a directed boundary link. */
-    int getReservedKbps(int directedLink) {
+    public int getReservedKbps(int directedLink) {
         int reservedKbps = 0;
         for (Path path : livePaths) {
             if (path.route != null && path.route.usesLink(directedLink)) {

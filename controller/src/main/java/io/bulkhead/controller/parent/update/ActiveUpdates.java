@@ -3,40 +3,27 @@ package io.bulkhead.controller.parent.update;
 import com.google.common.primitives.Longs;
 import io.bulkhead.controller.parent.state.Flow;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** The updates in progress, and the one way to end them without leaking what they hold. */
 final class ActiveUpdates {
     private final EngineContext context;
-    private final Consumer<Update> holdReleaser;
+    private final Consumer<Flow> demandEnder;
 
     /** In the order of their start. Ended ones stay until they are the majority. */
     private final List<Update> updates = new ArrayList<>();
 
     private int activeCount;
-    private final Set<Update> countedRetries = new LinkedHashSet<>();
 
-    ActiveUpdates(EngineContext context, Consumer<Update> holdReleaser) {
+    ActiveUpdates(EngineContext context, Consumer<Flow> demandEnder) {
         this.context = context;
-        this.holdReleaser = holdReleaser;
+        this.demandEnder = demandEnder;
     }
 
     int getCount() {
         return activeCount;
-    }
-
-    int getRetryCount() {
-        return countedRetries.size();
-    }
-
-    /** Stops counting the retries that have waited for a domain since {@code maxRoundStartNs}, so that a liar cannot occupy all slots. */
-    void releaseRetrySlots(long maxRoundStartNs) {
-        countedRetries.removeIf(
-                update -> (update.round != null || !update.isNegotiating()) && update.roundStartNs < maxRoundStartNs);
     }
 
     List<Update> findUpdates(Predicate<Update> predicate) {
@@ -45,28 +32,29 @@ final class ActiveUpdates {
                 .toList();
     }
 
-    Update beginUpdate(Flow flow, long nowNs) {
+    Update beginUpdate(FlowDemand demand, long nowNs) {
+        Flow flow = demand.flow;
         context.timeline.recordPhase(flow, RerouteTimeline.Phase.STARTED, nowNs);
         FlowDamper.chargeFlow(flow, nowNs);
-        Update update = new Update(context, flow, nowNs);
+        Update update = new Update(context, demand, nowNs);
+        demand.update = update;
         FlowTask.of(flow).update = update;
         updates.add(update);
         activeCount++;
-        if (update.isRetry) {
-            countedRetries.add(update);
-        }
+
         return update;
     }
 
     /** Ends an update whose paths now belong to its flow. */
     void commitUpdate(Update update) {
         FlowTask.of(update.flow).lastCommitDelayNs = context.parent.getTimeNs() - update.startNs;
+        FlowTask.of(update.flow).demand = null;
         endUpdate(update, Update.Phase.COMMITTED);
     }
 
     /** Ends an update and releases all that it holds. No traffic has seen it. */
     void cancelUpdate(Update update) {
-        holdReleaser.accept(update);
+        demandEnder.accept(update.flow);
         update.newPaths.forEach(context.paths::releasePath);
         endUpdate(update, Update.Phase.CANCELLED);
     }
@@ -77,12 +65,33 @@ final class ActiveUpdates {
         FlowTask task = FlowTask.of(update.flow);
         boolean wasDelayedInTransit =
                 task.history != null && nowNs - update.startNs >= context.settings.deadlineNs() / 2;
-        if (task.failedUpdateCount == 0 || wasDelayedInTransit) {
-            task.failedUpdateCount++;
-            context.schedule.scheduleFlow(update.flow);
-        } else {
-            context.retries.backOff(update.flow, nowNs);
+        if (task.failedUpdateCount++ > 0 && !wasDelayedInTransit) {
+            pauseFlow(update.flow, nowNs);
         }
+        context.schedule.scheduleFlow(update.flow);
+    }
+
+    /** Keeps a domain that fails each update at once from making the parent spin. */
+    void pauseFlow(Flow flow, long nowNs) {
+        context.schedule.postponeFlow(
+                flow, nowNs + context.settings.deadlineNs() / (FlowTask.of(flow).failedUpdateCount > 2 ? 2 : 10));
+    }
+
+    /** Cancels an update of an earlier generation. The domain that it has long waited for is charged, or it could stall every attempt. */
+    void abandonUpdate(Update update, long nowNs) {
+        int domain = findStallingDomain(update, nowNs);
+        if (domain >= 0) {
+            FailureHistory.recordInterruption(
+                    update.flow, domain, computePenalty(nowNs - update.getRoundStartNs()), nowNs);
+        }
+        cancelUpdate(update);
+    }
+
+    /** Returns a domain for which the update has waited long enough to make it a last resort, or -1. */
+    int findStallingDomain(Update update, long nowNs) {
+        return computePenalty(nowNs - update.getRoundStartNs()) < FailureHistory.LAST_RESORT_PENALTY
+                ? -1
+                : update.findOutstandingDomain(domain -> true);
     }
 
     /** Restarts an update that the word or the absence of {@code domain} has ended, and charges it the lost time. */
@@ -114,12 +123,10 @@ final class ActiveUpdates {
     }
 
     private void endUpdate(Update update, Update.Phase phase) {
-        update.enterPhase(phase);
+        update.enterPhase(phase, context.parent.getTimeNs());
         FlowTask.of(update.flow).update = null;
         FlowTask.of(update.flow).updateEndNs = context.parent.getTimeNs();
-        if (update.isRetry) {
-            countedRetries.remove(update);
-        }
+
         if (--activeCount < updates.size() / 2) {
             updates.removeIf(candidate -> candidate.getPhase().isFinal());
         }

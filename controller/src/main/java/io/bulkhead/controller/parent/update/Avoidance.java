@@ -6,7 +6,6 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -37,9 +36,6 @@ final class Avoidance {
     final boolean isTemporary;
 
     private final boolean isCulpritOverdue;
-
-    /** A search that admitted every last resort would probably wait for one of them. */
-    final boolean hasLateLastResort;
 
     private final List<BitSet> suspectLinkSets;
     private final List<List<Crossing>> suspectCrossings;
@@ -103,10 +99,6 @@ final class Avoidance {
                 && FailureHistory.isOverdue(
                         flow, parent.children().getChild(ranked[0]), implications.isFaulty(ranked[0], nowNs), nowNs);
         isTemporary = hasExclusions || isCulpritOverdue;
-        hasLateLastResort = culpritCount > 0
-                || (ranked.length > 0
-                        && Arrays.stream(ranked)
-                                .anyMatch(domain -> parent.trust().isSlow(domain, nowNs)));
         singles = IntArrays.trim(ranked, isCulpritOverdue ? culpritCount : Math.max(MAX_SINGLE_COUNT, culpritCount));
     }
 
@@ -208,13 +200,10 @@ final class Avoidance {
         return true;
     }
 
-    void setAdmitsLastResorts(boolean admitsAll) {
-        level = admitsAll ? getLastAvoidingLevel() + 1 : 0;
-        linkLevel = admitsAll ? suspectLinkSets.size() + suspectCrossings.size() : 0;
-    }
-
-    boolean admitsLastResorts() {
-        return admitsAllDomains() && admitsSuspectLinks();
+    /** Avoids every last resort again. */
+    void reset() {
+        level = 0;
+        linkLevel = 0;
     }
 
     private boolean admitsSuspectLinks() {

@@ -17,13 +17,11 @@ final class EngineContext {
     final RequestEditor requests;
     final FlowLog log;
     final FlowSchedule schedule;
-    final PlanningQueue queue;
-    final RetryQueue retries;
+
     final Implications implications;
     final RerouteTimeline timeline;
     final RetainedHops retainedHops;
     final HopSender hops;
-    final YieldingRepairs yieldingRepairs;
 
     EngineContext(ParentContext parent) {
         this.parent = parent;
@@ -34,12 +32,11 @@ final class EngineContext {
         log = new FlowLog(parent.flows(), parent.counters());
         requests = new RequestEditor(parent.topology(), parent.flows(), parent.counters(), log);
         schedule = new FlowSchedule(log);
-        queue = new PlanningQueue(settings);
+
         implications = new Implications(parent);
-        retries = new RetryQueue(parent, schedule, log);
+
         timeline = new RerouteTimeline(parent.environment());
         retainedHops = new RetainedHops(parent);
         hops = new HopSender(children, parent.routes(), retainedHops);
-        yieldingRepairs = new YieldingRepairs(parent);
     }
 }

@@ -57,10 +57,6 @@ public final class FailureHandler {
         slowRepairs = new DelayQueue<>((MAX_PENDING_DELAY_MULTIPLE - 1) * context.settings.pendingDelayNs());
     }
 
-    public YieldingRepairs getYieldingRepairs() {
-        return context.yieldingRepairs;
-    }
-
     long getFailedRouteCount() {
         return failedRouteCount;
     }
@@ -96,7 +92,7 @@ public final class FailureHandler {
             // The failure of an old path ends the flow's update too, and only the first failure does.
             if (task.update == null ? isNew : task.update.generation == task.generation) {
                 task.failedUpdateCount += isNew ? 1 : 0;
-                long lostNs = computeLostTimeNs(path, route, nowNs) - chargeOpenRound(task.update, nowNs);
+                long lostNs = computeLostTimeNs(path, route, nowNs) - computeStallNs(task.update, nowNs);
                 for (int index = fromIndex; index <= toIndex; index++) {
                     int domain = route.domains[index];
                     FailureHistory.recordInterruption(
@@ -111,19 +107,9 @@ public final class FailureHandler {
         }
     }
 
-    /** Charges a long round to the domain that it waits for, and returns the time that this explains. */
-    private long chargeOpenRound(@Nullable Update update, long nowNs) {
-        int domain = update == null ? -1 : update.findOutstandingDomain(candidate -> true);
-        if (update == null || domain < 0) {
-            return 0;
-        }
-        long waitNs = nowNs - update.roundStartNs;
-        int penalty = updates.computePenalty(waitNs);
-        if (penalty < FailureHistory.LAST_RESORT_PENALTY) {
-            return 0;
-        }
-        FailureHistory.recordInterruption(update.flow, domain, penalty, nowNs);
-        return waitNs;
+    /** Returns the time that the end of {@code update} charges to a domain that it waits for. */
+    private long computeStallNs(@Nullable Update update, long nowNs) {
+        return update == null || updates.findStallingDomain(update, nowNs) < 0 ? 0 : nowNs - update.getRoundStartNs();
     }
 
     /** A flow waits from the start of its update or activation until a probe has crossed the new route. */

@@ -1,26 +1,35 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.controller.parent.allocation.RefusalWatch.Relief;
 import io.bulkhead.controller.parent.state.DiversityGroup;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowLog;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.ChangeCause;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 
 /** The flows that {@link Reconciler} examines in this step. */
 final class FlowSchedule {
+    private record Postponement(Flow flow, long resumeNs) {}
+
     private final FlowLog log;
+    private final PriorityQueue<Postponement> postponements =
+            new PriorityQueue<>(Comparator.comparingLong(Postponement::resumeNs));
     private List<Flow> scheduledFlows = new ArrayList<>();
 
     FlowSchedule(FlowLog log) {
         this.log = log;
     }
 
-    /** Ends the flow's update or its wait for a retry, and has it reconciled. */
+    /** Ends the flow's update or its suspension, and has it reconciled. */
     void invalidateFlow(Flow flow) {
         FlowTask task = FlowTask.of(flow);
         task.generation++;
-        task.retry = null;
+        task.resumeNs = FlowTask.NOT_POSTPONED;
         scheduleFlow(flow);
     }
 
@@ -33,16 +42,43 @@ final class FlowSchedule {
         log.notifyListeners(flow);
     }
 
-    /** A search in progress starts again, because it avoids paths that no longer exist. A backoff stays in force. */
+    /** A search in progress starts again, because it avoids paths that no longer exist. A postponement stays in force. */
     void retryMembers(DiversityGroup group) {
         for (Flow member : group.getMembers()) {
             FlowTask task = FlowTask.of(member);
-            boolean isBackingOff = task.retry != null && task.retry.shortage == null;
+
             boolean isInstalling = task.update != null && !task.update.newPaths.isEmpty();
-            if (!member.isCompliant() && !isBackingOff && !isInstalling) {
+            if (!member.isCompliant() && task.resumeNs == FlowTask.NOT_POSTPONED && !isInstalling) {
                 invalidateFlow(member);
             }
         }
+    }
+
+    /** Starts no update of the flow before {@code resumeNs}, unless its generation changes. */
+    void postponeFlow(Flow flow, long resumeNs) {
+        FlowTask.of(flow).resumeNs = resumeNs;
+        postponements.add(new Postponement(flow, resumeNs));
+    }
+
+    void resumeDueFlows(long nowNs) {
+        while (!postponements.isEmpty() && postponements.element().resumeNs() <= nowNs) {
+            Postponement due = postponements.remove();
+            FlowTask task = FlowTask.of(due.flow());
+            if (task.resumeNs == due.resumeNs()) {
+                task.resumeNs = FlowTask.NOT_POSTPONED;
+                retryFlow(due.flow(), Relief.NONE);
+            }
+        }
+    }
+
+    /** Ends a suspension. A flow that has been refused twice no longer has the rank of its failure or request. */
+    void retryFlow(Flow flow, Relief relief) {
+        FlowTask task = FlowTask.of(flow);
+        task.relief = relief;
+        if (flow.getState() == FlowState.REFUSED && task.failedUpdateCount > 1) {
+            log.setCause(flow, ChangeCause.RETRY);
+        }
+        scheduleFlow(flow);
     }
 
     void drainFlows(Consumer<Flow> consumer) {

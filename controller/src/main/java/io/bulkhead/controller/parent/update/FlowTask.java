@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.controller.parent.allocation.RefusalWatch.Relief;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
@@ -10,21 +11,29 @@ import org.jspecify.annotations.Nullable;
 
 /** The engine's unlogged state of one flow, or of one direction. */
 final class FlowTask implements Flow.Attachment {
+    static final long NOT_DEMANDED = Long.MAX_VALUE;
+    static final long NOT_POSTPONED = Long.MIN_VALUE;
+
     /** Increases whenever the premises of an update change. */
     int generation;
+
+    @Nullable
+    FlowDemand demand;
+
+    /** Since when the flow has lacked both paths and a final refusal, over all its demands. */
+    long demandedNs = NOT_DEMANDED;
 
     @Nullable
     Update update;
 
     long updateEndNs = Long.MIN_VALUE;
 
-    /** Set from a failed update until its retry, or until the generation changes. */
-    @Nullable
-    Retry retry;
+    /** See {@link FlowSchedule#postponeFlow}. */
+    long resumeNs = NOT_POSTPONED;
 
-    /** The former {@link #retry}, from its end until the next update begins. */
+    /** Set from the end of a refusal or postponement until the next update begins. */
     @Nullable
-    Retry dueRetry;
+    Relief relief;
 
     /** The number of updates that failed since the flow was last changed, or compliant for some time. */
     int failedUpdateCount;
@@ -38,14 +47,6 @@ final class FlowTask implements Flow.Attachment {
 
     /** A request has cancelled an update since the flow was last compliant. */
     boolean hasLostUpdateToRequest;
-
-    /** A contingency plan has refused the flow since its last update began. */
-    boolean isRefusedByPlan;
-
-    /** The next update is the first since the release of a domain that the flow may need. */
-    boolean isResumed;
-
-    long resumedNs = Long.MIN_VALUE;
 
     @Nullable
     FailureHistory history;
@@ -74,8 +75,8 @@ final class FlowTask implements Flow.Attachment {
     /** Of a direction: see {@link PathValidator#checkPaths}. */
     boolean needsPathCheck;
 
-    /** A direction rejected its commit. The backoff starts when both have answered, since an answer cancels it. */
-    boolean needsBackoff;
+    /** A direction rejected its commit. The pause starts when both have answered, since an answer cancels it. */
+    boolean needsPause;
 
     // Of a direction, for UnknownPaths.
     UnknownPaths.Kind unknownPathKind = UnknownPaths.Kind.NONE;
@@ -124,8 +125,6 @@ final class FlowTask implements Flow.Attachment {
     // Membership of work lists.
     boolean isWatched;
     boolean isScheduled;
-    int queueIndex = PlanningQueue.NOT_QUEUED;
-    long queuedNs;
 
     static FlowTask of(Flow flow) {
         return (FlowTask) flow.getOrCreateAttachment(unused -> new FlowTask());
@@ -135,6 +134,15 @@ final class FlowTask implements Flow.Attachment {
     @Nullable
     Move findMove() {
         return move != null && move.generation == generation ? move : null;
+    }
+
+    /** Returns whether the flow is postponed, or refused until something changes. */
+    boolean isSuspended() {
+        return resumeNs != NOT_POSTPONED || (demand != null && demand.isRefused() && demand.generation == generation);
+    }
+
+    boolean isQueued() {
+        return demand != null && demand.isQueued();
     }
 
     FailureHistory getOrCreateHistory() {

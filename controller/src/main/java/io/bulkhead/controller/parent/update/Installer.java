@@ -36,7 +36,7 @@ final class Installer implements RouteVerifier.Listener<Update> {
     private final ActiveUpdates updates;
     private final Committer committer;
     private final FailureHandler failures;
-    private final Refusals refusals;
+    private final UpdateTimeouts timeouts;
     private final List<Update> verifiedUpdates = new ArrayList<>();
     private final Int2ObjectMap<List<OpenRound>> openRoundsByDomain = new Int2ObjectOpenHashMap<>();
     private RoundBatch openRounds = new RoundBatch();
@@ -46,12 +46,12 @@ final class Installer implements RouteVerifier.Listener<Update> {
             ActiveUpdates updates,
             Committer committer,
             FailureHandler failures,
-            Refusals refusals) {
+            UpdateTimeouts timeouts) {
         this.context = context;
         this.updates = updates;
         this.committer = committer;
         this.failures = failures;
-        this.refusals = refusals;
+        this.timeouts = timeouts;
         verifier = new RouteVerifier<>(context.parent, this);
     }
 
@@ -60,11 +60,11 @@ final class Installer implements RouteVerifier.Listener<Update> {
             updates.restartUpdate(update, nowNs);
             return;
         }
-        update.releaseLinks(context.parent.ledger());
+
         update.survivor = agreed.keepsSurvivor() ? update.survivor : null;
-        update.negotiation = null;
+
         update.newPaths = createPaths(update, agreed, nowNs);
-        update.enterPhase(Update.Phase.PREPARING);
+        update.enterPhase(Update.Phase.PREPARING, nowNs);
         update.minProofNs = nowNs - MAX_PROOF_AGE_NS;
         IntList hopDomains = listHopDomains(update.newPaths);
         if (hopDomains.isEmpty()) {
@@ -72,8 +72,7 @@ final class Installer implements RouteVerifier.Listener<Update> {
             return;
         }
         hopDomains.forEach((int domain) -> awaitHops(update, domain));
-        update.roundStartNs = nowNs;
-        update.round = openRounds.closeRound((round, lastDomain) -> onHopsApplied(update, lastDomain));
+        update.awaitHops(openRounds.closeRound((round, lastDomain) -> onHopsApplied(update, lastDomain)));
     }
 
     /** A path has the same version in both directions. */
@@ -153,15 +152,13 @@ final class Installer implements RouteVerifier.Listener<Update> {
 
     private void onHopsApplied(Update update, int lastDomain) {
         if (update.getPhase() == Update.Phase.PREPARING) {
-            refusals.chargeRound(update, lastDomain);
+            timeouts.chargeRound(update, lastDomain);
             verifyUpdate(update, context.parent.getTimeNs());
         }
     }
 
     private void verifyUpdate(Update update, long nowNs) {
-        update.enterPhase(Update.Phase.VERIFYING);
-        update.round = null;
-        update.roundStartNs = nowNs;
+        update.enterPhase(Update.Phase.VERIFYING, nowNs);
         context.timeline.recordPhase(update.flow, RerouteTimeline.Phase.PREPARED, nowNs);
         for (Path path : update.newPaths) {
             if (path.route != null && !isProven(path.route, update)) {
@@ -209,7 +206,7 @@ final class Installer implements RouteVerifier.Listener<Update> {
                 Route route = path.route;
                 int penalty = route == null || isProven(route, update)
                         ? 0
-                        : updates.computePenalty(nowNs - update.roundStartNs - route.getLatencyNs());
+                        : updates.computePenalty(nowNs - update.getRoundStartNs() - route.getLatencyNs());
                 if (route != null && penalty >= SHORT_TIMEOUT_PENALTY && route.links.length > 1) {
                     for (int domain : route.domains) {
                         FailureHistory.recordInterruption(update.flow, domain, penalty, nowNs);
@@ -225,7 +222,7 @@ final class Installer implements RouteVerifier.Listener<Update> {
         FailureHistory history = FlowTask.of(update.flow).history;
         return history != null
                 && history.getMaxPenalty() >= SHORT_TIMEOUT_PENALTY
-                && update.domains.stream()
+                && update.getDomains().stream()
                         .noneMatch(domain -> context.children.getChild(domain).isRegion
                                 || update.avoidance.isLastResort(domain)
                                 || FailureHistory.getPenalty(update.flow, domain) > 0);

@@ -30,18 +30,20 @@ public final class Mover {
     private final EngineContext context;
     private final Committer committer;
     private final ActiveUpdates updates;
+    private final FlowDemands demands;
     private final List<ActiveMove> activeMoves = new ArrayList<>();
     private int startCount;
     private long idleNs;
     private boolean isStarved;
 
-    Mover(EngineContext context, ActiveUpdates updates, Committer committer) {
+    Mover(EngineContext context, ActiveUpdates updates, FlowDemands demands, Committer committer) {
         this.context = context;
         this.committer = committer;
         moveTimeoutNs = 2 * context.settings.endpointTimeoutNs();
         maxYieldNs = 2 * context.settings.deadlineNs();
         idleNs = context.parent.getTimeNs();
         this.updates = updates;
+        this.demands = demands;
     }
 
     /** Returns whether the flow was placed for its revision, nothing else is changing its paths, and those of its group are known. */
@@ -59,9 +61,7 @@ public final class Mover {
     }
 
     private static boolean isUpdating(Flow flow) {
-        return FlowTask.of(flow).update != null
-                || FlowTask.of(flow).queueIndex != PlanningQueue.NOT_QUEUED
-                || flow.findAwaitedDirection() != null;
+        return FlowTask.of(flow).update != null || FlowTask.of(flow).isQueued() || flow.findAwaitedDirection() != null;
     }
 
     /** Ends a pinned flow's search for a lost path, which would keep it from being moved. */
@@ -71,8 +71,8 @@ public final class Mover {
             if (task.update != null) {
                 updates.cancelUpdate(task.update);
             }
-            context.queue.remove(flow);
-            context.retries.postpone(flow, context.parent.getTimeNs());
+            demands.endDemand(flow);
+            context.schedule.postponeFlow(flow, context.parent.getTimeNs());
         }
     }
 
@@ -83,7 +83,7 @@ public final class Mover {
     }
 
     private boolean isBusy() {
-        return context.queue.getSize() + updates.getCount() > BUSY_UPDATE_COUNT;
+        return demands.getQueuedCount() + updates.getCount() > BUSY_UPDATE_COUNT;
     }
 
     /** The flow must be movable. */
@@ -92,10 +92,10 @@ public final class Mover {
         startCount++;
         activeMoves.add(new ActiveMove(move, flow.getCause(), FlowTask.of(flow).failedUpdateCount, nowNs, onEnded));
         FlowTask.of(flow).move = move;
-        FlowTask.of(flow).retry = null;
+        FlowTask.of(flow).resumeNs = FlowTask.NOT_POSTPONED;
         context.log.setCause(
                 flow, move.goal == Move.Goal.EVACUATE ? ChangeCause.MAINTENANCE : ChangeCause.REOPTIMIZATION);
-        context.queue.add(flow, nowNs);
+        demands.submitFlow(flow, nowNs);
     }
 
     /** Exchanges the roles of the two paths of an idle, aligned flow. */

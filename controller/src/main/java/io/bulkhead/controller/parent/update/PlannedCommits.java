@@ -64,7 +64,6 @@ public final class PlannedCommits {
         markBroken(flow, brokenPaths, nowNs);
         context.timeline.recordPhase(flow.owner, RerouteTimeline.Phase.REFUSED, nowNs);
         context.log.publishState(flow.owner, FlowState.REFUSED, refusal);
-        FlowTask.of(flow.owner).isRefusedByPlan = true;
     }
 
     /** Records the commit of the flow's next epoch, which its ingress may have had since {@code sentNs}. */

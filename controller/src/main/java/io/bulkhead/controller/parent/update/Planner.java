@@ -4,6 +4,8 @@ import io.bulkhead.allocation.Negotiation;
 import io.bulkhead.allocation.Shortage;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.allocation.TopologyView;
+import io.bulkhead.controller.parent.allocation.Allocator;
+import io.bulkhead.controller.parent.allocation.RefusalWatch.Relief;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Flow;
@@ -12,7 +14,11 @@ import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.PathRecord;
 import java.util.ArrayList;
@@ -20,33 +26,52 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Step 1 of an update: decides what to negotiate for a flow, and what follows from the result. */
-final class Planner implements Negotiator.Listener<Update> {
+final class Planner implements Allocator.Listener<FlowDemand> {
     /** Bounds the holds, and the work queued at each child. */
     private static final int MAX_ACTIVE_UPDATE_COUNT = 65_536;
+
+    private static final long RESTORATION_POLL_NS = 1_000 * Timing.MS;
+
+    private static final Step.Refused ESCALATION =
+            createRefusal(RefusalReason.SEARCH_LIMIT, "shorter paths may exist through other regions");
+    private static final Step.Refused NO_BETTER_PATH =
+            createRefusal(RefusalReason.NO_PATH, "the best paths are impaired too");
+
+    final FlowDemands demands;
 
     private final EngineContext context;
     private final TrustRegistry trust;
     private final ActiveUpdates updates;
     private final Installer installer;
     private final Refusals refusals;
-    private final Negotiator<Update> negotiator;
+    private final UpdateTimeouts timeouts;
+    private final Allocator<FlowDemand> allocator;
     private final RegionRouteLimits routeLimits;
 
-    /** The flows that have found no path during the warm-up, and may need a child that is late. Null after the warm-up. */
-    private @Nullable Set<Flow> deferredFlows = new LinkedHashSet<>();
+    /** The flows that have found no path during the warm-up, and may need a child that is late. */
+    private final Set<Flow> deferredFlows = new LinkedHashSet<>();
 
-    Planner(EngineContext context, ActiveUpdates updates, Installer installer, Refusals refusals) {
+    /** Parked for one step, because another member of their diversity group had an update. */
+    private final List<FlowDemand> waitingMembers = new ArrayList<>();
+
+    Planner(
+            EngineContext context,
+            ActiveUpdates updates,
+            Installer installer,
+            Refusals refusals,
+            UpdateTimeouts timeouts) {
+        this.timeouts = timeouts;
         this.context = context;
         this.updates = updates;
         this.installer = installer;
         this.refusals = refusals;
         trust = context.parent.trust();
-        negotiator = new Negotiator<>(context.parent, context.parent.ledger(), this);
+        demands = new FlowDemands(context, refusals, this);
+        allocator = demands.allocator;
         routeLimits = new RegionRouteLimits(context);
         if (context.parent.topology().hasRegions()) {
             context.parent.routes().addListener(routeLimits);
@@ -54,61 +79,94 @@ final class Planner implements Negotiator.Listener<Update> {
         }
     }
 
+    private static Step.Refused createRefusal(RefusalReason reason, String detail) {
+        return new Step.Refused(
+                Refusal.newBuilder().setReason(reason).setDetail(detail).build(), Shortage.NONE, false);
+    }
+
     void endWarmUp() {
-        if (deferredFlows != null) {
-            deferredFlows.forEach(context.schedule::scheduleFlow);
-            deferredFlows = null;
-            context.queue.endWarmUp();
-        }
-    }
-
-    /** Starts updates for the most urgent flows, and returns whether more could start. */
-    boolean startUpdates(long nowNs) {
-        context.queue.restoreDeferredFlows();
-        for (int count = 0; count < context.settings.maxStartsPerStep(); count++) {
-            Flow flow = updates.getCount() < MAX_ACTIVE_UPDATE_COUNT
-                    ? context.queue.poll(updates.getRetryCount() < context.settings.maxRetryCount(), nowNs)
-                    : null;
-            if (flow == null) {
-                return false;
-            }
-            if (deferredFlows != null && !hasAvailableEndDomains(flow)) {
-                // A postponed flow would return to the queue after the less urgent ones have started.
-                deferredFlows.add(flow);
-            } else if (refusals.admitEndpoints(flow, nowNs) && refusals.admitToSource(flow, nowNs)) {
-                beginNegotiation(updates.beginUpdate(flow, nowNs));
-            }
-        }
-        return true;
-    }
-
-    private boolean hasAvailableEndDomains(Flow flow) {
-        return context.parent.network().isAvailable(flow.source.getDomain())
-                && context.parent.network().isAvailable(flow.destination.getDomain());
+        demands.endWarmUp();
+        deferredFlows.stream().filter(flow -> !UpdateEngine.hasUpdate(flow)).forEach(context.schedule::invalidateFlow);
+        deferredFlows.clear();
     }
 
     /** Returns whether searches remain for the next step. */
-    boolean advanceUpdates(long nowNs) {
-        negotiator.advanceAttempts(context.parent.network()::getView, nowNs);
-        return negotiator.hasSearches();
+    boolean advanceUpdates(boolean mayStartUpdates, long nowNs) {
+        waitingMembers.stream().filter(FlowDemand::isQueued).forEach(allocator::submitDemand);
+        waitingMembers.clear();
+        int maxStartCount = Math.min(context.settings.maxStartsPerStep(), MAX_ACTIVE_UPDATE_COUNT - updates.getCount());
+        return allocator.advanceDemands(context.parent.network()::getView, mayStartUpdates ? maxStartCount : 0, nowNs);
     }
 
-    void releaseHolds(Update update) {
-        negotiator.releaseHolds(update);
+    @Override
+    public @Nullable Negotiation startDemand(FlowDemand demand, long nowNs) {
+        Flow flow = demand.flow;
+        if (awaitsTurn(demand, nowNs)) {
+            allocator.parkDemand(demand);
+            waitingMembers.add(demand);
+            return null;
+        }
+        demands.dequeueDemand(demand);
+        Child absent = refusals.findAbsentEndDomain(flow);
+        if (!demand.isCurrent(demand.getRank())) {
+            allocator.parkDemand(demand);
+            context.schedule.scheduleFlow(flow);
+        } else if (absent != null) {
+            Step.Refused refused =
+                    new Step.Refused(Refusals.createUnavailable(absent, "is unreachable"), Shortage.NONE, false);
+            demands.refuseDemand(demand, refused, context.parent.changes().getVersion(), false, Relief.NONE, nowNs);
+        } else if (refusals.admitToSource(flow, nowNs)) {
+            return createNegotiation(updates.beginUpdate(demand, nowNs));
+        } else {
+            demands.endDemand(flow);
+        }
+        return null;
+    }
+
+    /** Members of a diversity group take turns, but one that a domain stalls must not block the others. */
+    private boolean awaitsTurn(FlowDemand demand, long nowNs) {
+        Flow flow = demand.flow;
+        long minTimeNs = nowNs - context.settings.deadlineNs() / 4;
+        if (flow.getGroup() == null || demand.queuedNs <= minTimeNs) {
+            return false;
+        }
+        // A refused flow whose updates keep timing out would otherwise always have a prepared path that excludes the
+        // others.
+        long updateEndNs = FlowTask.of(flow).updateEndNs;
+        boolean isRestarting = flow.getState() == FlowState.REFUSED && updateEndNs > minTimeNs;
+        return flow.getGroup().getMembers().stream()
+                .map(FlowTask::of)
+                .anyMatch(member -> member.update != null
+                        || (isRestarting && member.isQueued() && member.updateEndNs < updateEndNs));
+    }
+
+    @Override
+    public @Nullable FlowDemand findDemand(long flowKey) {
+        Flow flow = context.parent.flows().findByKey(flowKey);
+        return flow == null ? null : FlowTask.of(flow.owner).demand;
     }
 
     private void beginNegotiation(Update update) {
+        Negotiation negotiation = createNegotiation(update);
+        if (negotiation != null) {
+            allocator.beginNegotiation(update.demand, negotiation);
+        }
+    }
+
+    /** Returns null after ending the update, if nothing is left to search for. */
+    private @Nullable Negotiation createNegotiation(Update update) {
         Flow flow = update.flow;
-        // If there is no pair at all, the survivor has no partner either.
-        update.survivor = update.isDryRun ? null : findSurvivor(update);
+
+        update.survivor = findSurvivor(update);
         Move move = FlowTask.of(flow).findMove();
         if (move != null) {
             move.configureUpdate(update);
         } else if (PinnedPaths.isPinned(flow)) {
             update.restoration = Restoration.configureUpdate(update, update.lostPathIndex);
             if (update.restoration == null) {
-                refusals.postponeRestoration(update);
-                return;
+                // The repair of a leg that is not the shortest changes no advertised cost, so a pinned flow polls.
+                postponeUpdate(update, RESTORATION_POLL_NS);
+                return null;
             }
         }
         List<PathRecord> heldPaths = new ArrayList<>(flow.getPaths().size());
@@ -134,28 +192,21 @@ final class Planner implements Negotiator.Listener<Update> {
                 update.restoration == null
                         ? FlowRules.getRelatedPaths(flow)
                         : PinnedPaths.getRelatedPaths(flow, update.restoration.lostPath()));
-        if (update.isDryRun) {
-            negotiation.replayRefusal(update.earlierShortage);
-        }
-        if (needsProof(update)) {
-            negotiation.requestProof();
-        }
+        negotiation.assumePremises(update.relief.shortage());
+        negotiation.requestConditions();
         TopologyView outsideView = context.parent.network().findOutsideView();
         if (outsideView != null && move == null && update.restoration == null && mayEscalate(update)) {
             negotiation.permitEscalation(outsideView);
         }
         update.lastPathVersion = context.parent.counters().getLastVersion();
         update.excludesImpairedLinks = move == null && flow.isCompliant();
-        negotiator.beginNegotiation(update, negotiation);
+        return negotiation;
     }
 
-    /** A storm has no time for proofs, and many of its refusals end with its holds. Only an update's last search needs one. */
-    private boolean needsProof(Update update) {
-        return FlowTask.of(update.flow).failedUpdateCount > 0
-                && (update.checksPlannedRefusal
-                        || updates.getCount() - updates.getRetryCount() <= context.settings.maxRetryCount())
-                && update.avoidance.admitsLastResorts()
-                && !maySeekSinglePath(update);
+    private void postponeUpdate(Update update, long delayNs) {
+        updates.cancelUpdate(update);
+        FlowTask.of(update.flow).failedUpdateCount++;
+        context.schedule.postponeFlow(update.flow, context.parent.getTimeNs() + delayNs);
     }
 
     private static boolean maySeekSinglePath(Update update) {
@@ -190,30 +241,33 @@ final class Planner implements Negotiator.Listener<Update> {
     }
 
     @Override
-    public void onRoundAnswered(Update update, int lastDomain) {
-        refusals.chargeRound(update, lastDomain);
+    public void onRoundAnswered(FlowDemand demand, int lastDomain) {
+        timeouts.chargeRound(demand.getUpdate(), lastDomain);
     }
 
     @Override
-    public void onDomainAbsent(Update update, int domain, long nowNs) {
-        updates.interruptUpdate(update, domain, nowNs);
+    public void onDomainAbsent(FlowDemand demand, int domain, long nowNs) {
+        updates.interruptUpdate(demand.getUpdate(), domain, nowNs);
     }
 
     @Override
-    public void onFinished(Update update, Step step, long nowNs) {
+    public void onFinished(FlowDemand demand, Step step, long nowNs) {
+        Update update = demand.getUpdate();
         if (step instanceof Step.Agreed agreed) {
             applyAgreement(update, agreed, nowNs);
         } else if (step instanceof Step.Invalid invalid) {
             trust.quarantine(invalid.domain(), invalid.kind(), invalid.detail());
-            refusals.blameDomain(update, invalid.domain(), "gave an invalid answer", nowNs);
+            timeouts.blameDomain(update, invalid.domain(), "gave an invalid answer", nowNs);
         } else if (update.revision != update.flow.getRevision()) {
             updates.cancelUpdate(update);
             context.schedule.scheduleFlow(update.flow);
-        } else if (deferredFlows != null) {
-            updates.cancelUpdate(update);
+        } else if (demands.isWarmingUp()) {
             deferredFlows.add(update.flow);
+            refuseUpdate(update, step instanceof Step.Refused refused ? refused : ESCALATION, false, nowNs);
         } else if (step instanceof Step.Escalated) {
-            refusals.escalateUpdate(update, nowNs);
+            // If the group above has not asked for legs within half a deadline, the region routes the flow after all.
+            refusals.recordRefusal(update.flow, ESCALATION.refusal());
+            postponeUpdate(update, context.settings.deadlineNs() / 2);
         } else if (step instanceof Step.Refused refused) {
             context.timeline.recordPhase(update.flow, RerouteTimeline.Phase.REFUSED, nowNs);
             widenOrRefuse(
@@ -227,19 +281,10 @@ final class Planner implements Negotiator.Listener<Update> {
 
     private void applyAgreement(Update update, Step.Agreed agreed, long nowNs) {
         Move move = FlowTask.of(update.flow).findMove();
-        Child fullRegion = context.parent.topology().hasRegions() && !update.isDryRun
-                ? routeLimits.findFullRegion(update.flow, agreed)
-                : null;
+        Child fullRegion =
+                context.parent.topology().hasRegions() ? routeLimits.findFullRegion(update.flow, agreed) : null;
         if (update.restoration != null && !update.restoration.acceptsPaths(agreed.newPaths())) {
             restoreNextPath(update);
-        } else if (update.isDryRun) {
-            negotiator.releaseHolds(update);
-            Negotiation trial = Objects.requireNonNull(update.negotiation);
-            update.setTrial(false);
-            beginNegotiation(update);
-            if (update.pinnedLegIds.isEmpty()) {
-                Objects.requireNonNull(update.negotiation).adoptTrial(trial);
-            }
         } else if (update.flow.getGroup() != null
                 && update.flow.getGroup().hasNewPath(update.flow, update.lastPathVersion)) {
             // Another member has paths now that this negotiation did not avoid.
@@ -249,8 +294,7 @@ final class Planner implements Negotiator.Listener<Update> {
         } else if (fullRegion != null) {
             avoidFullRegion(update, fullRegion, nowNs);
         } else if (repeatsImpairedPath(update.flow, agreed)) {
-            updates.cancelUpdate(update);
-            context.retries.awaitChange(update.flow, Shortage.NONE, update.seenVersion, update.retry, nowNs);
+            refuseUpdate(update, NO_BETTER_PATH, false, nowNs);
         } else if (move == null || move.acceptPaths(agreed.newPaths())) {
             context.timeline.recordPhase(update.flow, RerouteTimeline.Phase.RESERVED, nowNs);
             installer.prepareUpdate(update, agreed, nowNs);
@@ -306,14 +350,16 @@ final class Planner implements Negotiator.Listener<Update> {
     /** A domain may have been excluded since the negotiation began. */
     private boolean hasExcludedTransit(Update update) {
         BitSet excluded = trust.getExcludedDomains();
-        return excluded.intersects(update.domains)
+        return excluded.intersects(update.getDomains())
                 && excluded.stream().anyMatch(domain -> update.hasDomain(domain) && !update.flow.hasEndpointIn(domain));
     }
 
     /** Tries again with the last resorts, and then for one path if the flow would otherwise stay disconnected. */
     private void widenOrRefuse(Update update, Step.Refused refused, long nowNs) {
         Flow flow = update.flow;
-        if (refused.hasReachedLimit() && flow.getCause() == ChangeCause.RETRY && negotiator.extendLimits(update)) {
+        if (refused.hasReachedLimit()
+                && flow.getCause() == ChangeCause.RETRY
+                && allocator.extendLimits(update.demand)) {
             return;
         }
         if (update.avoidance.widen()) {
@@ -321,12 +367,32 @@ final class Planner implements Negotiator.Listener<Update> {
         } else if (update.restoration != null) {
             restoreNextPath(update);
         } else if (maySeekSinglePath(update)) {
-            refusals.publishRefusal(update, refused);
+            refusals.publishRefusal(flow, refused.refusal());
             update.isSinglePath = true;
-            update.avoidance.setAdmitsLastResorts(false);
+            update.avoidance.reset();
             beginNegotiation(update);
         } else {
-            refusals.refuseUpdate(update, refused, nowNs);
+            refuseUpdate(update, refused, isTemporary(update, refused), nowNs);
         }
+    }
+
+    /** Returns whether the next attempt may succeed although nothing that the refusal watches has changed. */
+    private static boolean isTemporary(Update update, Step.Refused refused) {
+        Flow flow = update.flow;
+        Flow reverse = flow.getReverse();
+        boolean canAlign = reverse != null
+                && !flow.isAligned()
+                && !FlowRules.findCommonPaths(flow, reverse).isEmpty();
+        boolean mayExtendLimits = refused.hasReachedLimit() && flow.getCause() != ChangeCause.RETRY;
+        // The other flows that have waited for a culprit are about to release their capacity.
+        return canAlign
+                || mayExtendLimits
+                || update.avoidance.isTemporary
+                || (update.avoidance.hasCulprit() && refused.capacityLimited());
+    }
+
+    private void refuseUpdate(Update update, Step.Refused refused, boolean isTemporary, long nowNs) {
+        updates.cancelUpdate(update);
+        demands.refuseDemand(update.demand, refused, update.seenVersion, isTemporary, update.relief, nowNs);
     }
 }

@@ -20,11 +20,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares a flow with its request, and starts whatever comes next for it. */
 final class Reconciler {
+    private enum Need {
+        NONE,
+        /** It will need an update, so less urgent flows must leave capacity for it. */
+        CAPACITY,
+        UPDATE
+    }
+
     /** A flow that depended on its source domain's answer, in one generation. */
     private record Wait(Flow flow, int generation, long epoch) {}
 
     private final EngineContext context;
     private final ActiveUpdates updates;
+    private final FlowDemands demands;
     private final Committer committer;
     private final Retirer retirer;
     private final Refusals refusals;
@@ -42,12 +50,14 @@ final class Reconciler {
     Reconciler(
             EngineContext context,
             ActiveUpdates updates,
+            FlowDemands demands,
             Committer committer,
             Retirer retirer,
             Refusals refusals,
             HealthTracker health) {
         this.context = context;
         this.updates = updates;
+        this.demands = demands;
         this.committer = committer;
         this.retirer = retirer;
         this.refusals = refusals;
@@ -67,7 +77,7 @@ final class Reconciler {
         FlowTask task = FlowTask.of(flow);
         health.refreshHealth(flow);
         if (task.update != null && task.update.generation != task.generation) {
-            updates.cancelUpdate(task.update);
+            updates.abandonUpdate(task.update, nowNs);
         }
         if (flow.getGroup() != null && flow.getGroup().detectReleasedPath()) {
             context.schedule.retryMembers(flow.getGroup());
@@ -81,21 +91,26 @@ final class Reconciler {
         }
         refusals.limitPendingTime(flow, nowNs);
         // The first rejection is usually a race with a failure. More would let an ingress make the parent spin.
-        if (task.needsBackoff && flow.findAwaitedDirection() == null) {
-            task.needsBackoff = false;
+        if (task.needsPause && flow.findAwaitedDirection() == null) {
+            task.needsPause = false;
             if (task.failedUpdateCount++ > 0) {
-                context.retries.backOff(flow, nowNs);
+                updates.pauseFlow(flow, nowNs);
             }
         }
-        if (advanceFlow(flow, task, nowNs) && task.retry == null) {
-            queueFlow(flow, task, nowNs);
+        Need need = advanceFlow(flow, task, nowNs);
+        if (task.isSuspended() && task.resumeNs == FlowTask.NOT_POSTPONED) {
+            return;
+        }
+        if (need == Need.NONE) {
+            demands.endDemand(flow);
+        } else if (need == Need.CAPACITY || task.isSuspended()) {
+            demands.parkFlow(flow, nowNs);
         } else {
-            context.queue.remove(flow);
+            queueFlow(flow, task, nowNs);
         }
     }
 
-    /** Returns whether the flow needs an update. */
-    private boolean advanceFlow(Flow flow, FlowTask task, long nowNs) {
+    private Need advanceFlow(Flow flow, FlowTask task, long nowNs) {
         if (flow.isDeleteRequested()) {
             unverifiedMembers.remove(flow);
             if (flow.getState() != FlowState.DELETED) {
@@ -104,13 +119,13 @@ final class Reconciler {
                 // It may have been superseded while it waited only for its own predecessor.
                 retirer.completeDelete(flow);
             }
-            return false;
+            return Need.NONE;
         }
         if (findUnsurveyedChild(flow) != null) {
             waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
-            return false;
+            return Need.NONE;
         }
-        if (!flow.isAligned() && flow.findAwaitedDirection() == null && task.retry == null) {
+        if (!flow.isAligned() && flow.findAwaitedDirection() == null && !task.isSuspended()) {
             alignDirections(flow, task);
         }
         unknownPaths.withdrawIfDue(flow, nowNs);
@@ -120,39 +135,40 @@ final class Reconciler {
         if (flow.isCompliant()) {
             task.compliantSinceNs = nowNs;
             task.hasLostUpdateToRequest = false;
+            task.demandedNs = FlowTask.NOT_DEMANDED;
             context.timeline.recordPhase(flow, RerouteTimeline.Phase.COMMITTED, nowNs);
             context.log.publishState(flow, FlowState.INSTALLED, null);
             boolean needsMove = leaveImpairedPaths(flow, task);
             if (!needsMove || awaitMembers(flow) == null) {
-                return needsMove;
+                return needsMove ? Need.UPDATE : Need.NONE;
             }
             if (needsRepair(flow)) {
                 invalidatePaths(flow);
             }
-            return false;
+            return Need.NONE;
         }
         if (!flow.isRoutedHere() || (flow.hasInvalidPath() && withdrawOverbookedPaths(flow, task))) {
-            return false;
+            return Need.NONE;
         }
         if (isAwaitingSource(flow)) {
-            if (flow.getCause() == ChangeCause.PATH_FAILURE) {
-                context.queue.recordWarmUpFlow(flow);
-            }
             awaitSource(flow, task, nowNs);
-            return false;
+            // A commit that this leader has sent has its capacity already.
+            boolean isRepairLater =
+                    flow.getCause() == ChangeCause.PATH_FAILURE && !flow.isDelegated() && task.keptPaths == null;
+            return isRepairLater ? Need.CAPACITY : Need.NONE;
         }
         if (awaitMembers(flow) != null) {
             if (!needsRepair(flow)) {
                 waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
-                return false;
+                return Need.NONE;
             }
             unverifiedMembers.add(flow);
         }
         if (PinnedPaths.isPinned(flow) && task.findMove() == null) {
             refusals.publishPinned(flow);
-            return !PinnedPaths.listLostPaths(flow).isEmpty();
+            return PinnedPaths.listLostPaths(flow).isEmpty() ? Need.NONE : Need.UPDATE;
         }
-        return true;
+        return Need.UPDATE;
     }
 
     /** The paths go on forwarding, and are replaced once those of the other members of the flow's group are known. */
@@ -162,10 +178,10 @@ final class Reconciler {
 
     private void queueFlow(Flow flow, FlowTask task, long nowNs) {
         if (FlowDamper.isDamped(flow, nowNs) || nowNs < task.pausedUntilNs) {
-            context.queue.remove(flow);
-            context.retries.postpone(flow, Math.max(task.dampedUntilNs, task.pausedUntilNs));
+            demands.endDemand(flow);
+            context.schedule.postponeFlow(flow, Math.max(task.dampedUntilNs, task.pausedUntilNs));
         } else {
-            context.queue.add(flow, nowNs);
+            demands.submitFlow(flow, nowNs);
         }
     }
 
@@ -189,7 +205,7 @@ final class Reconciler {
         if (unimpairedPaths.size() == paths.size()
                 || !flow.isRoutedHere()
                 || flow.findAwaitedDirection() != null
-                || task.retry != null) {
+                || task.isSuspended()) {
             return false;
         }
         context.log.setCause(flow, task.failedUpdateCount > 1 ? ChangeCause.RETRY : ChangeCause.PATH_FAILURE);
@@ -205,11 +221,11 @@ final class Reconciler {
         Predicate<Path> isOverbooked = path -> path.getValidity() == Validity.OVERBOOKED;
         boolean isDue = FlowRules.hasLivePath(flow, isOverbooked)
                 && flow.findAwaitedDirection() == null
-                && (task.lacksReplacement || (flow.getSpec().getPinned() && task.retry == null));
+                && (task.lacksReplacement || (flow.getSpec().getPinned() && !task.isSuspended()));
         if (isDue) {
             task.lacksReplacement = false;
             // An ingress that disobeys must not make the parent spin.
-            task.needsBackoff = true;
+            task.needsPause = true;
             for (Flow direction : flow.getDirections()) {
                 List<Path> keptPaths = FlowRules.omitPaths(direction, isOverbooked);
                 if (keptPaths.size() < direction.getPaths().size()) {

@@ -119,7 +119,7 @@ final class Retirer {
                     && !livePaths.equals(keptPaths);
             if (isRejected || isSelectionIgnored) {
                 context.log.markDirty(flow);
-                FlowTask.of(flow).needsBackoff |= isSelectionIgnored;
+                FlowTask.of(flow).needsPause |= isSelectionIgnored;
             }
         }
         UnknownPaths.Kind unknownKind = UnknownPaths.classifyStatus(
@@ -161,7 +161,7 @@ final class Retirer {
             if (state == PathState.OFFERED && isAnswer && (!isListed || path.isRouteFailed())) {
                 isRejected = true;
                 // The failure of a route is charged to the domains that may have caused it.
-                FlowTask.of(path.flow).needsBackoff |= !path.isRouteFailed();
+                FlowTask.of(path.flow).needsPause |= !path.isRouteFailed();
                 paths.drainPath(path);
             } else if (state == PathState.LIVE && !isListed && (isReplaced || isAnswer)) {
                 paths.drainPath(path);

@@ -103,7 +103,7 @@ final class UnknownPaths {
     /** A region does not hear that its parent has refused a flow. */
     private static boolean mayReplacePaths(Flow flow) {
         FlowTask task = FlowTask.of(flow);
-        boolean hasFailedUpdate = flow.getState() == FlowState.REFUSED && (task.retry != null || task.dueRetry != null);
+        boolean hasFailedUpdate = flow.getState() == FlowState.REFUSED && (task.isSuspended() || task.relief != null);
         return !hasFailedUpdate && (flow.isDelegated() || flow.isRoutedHere());
     }
 

@@ -1,28 +1,25 @@
 package io.bulkhead.controller.parent.update;
 
 import com.google.common.base.Preconditions;
-import com.google.common.primitives.Ints;
-import io.bulkhead.allocation.Shortage;
+import io.bulkhead.controller.parent.allocation.RefusalWatch.Relief;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.NetworkChanges;
-import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.Round;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.model.FlowSpec;
-import io.bulkhead.model.FlowState;
-import io.bulkhead.protocol.ChangeCause;
-import io.bulkhead.routing.RepairRanks;
 import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to give a flow new paths. From its commit on, the {@link PathState}s of those paths take over. */
-final class Update extends Attempt {
+final class Update {
     enum Phase {
         /** Searches, or waits for domains to hold legs. */
         RESERVING,
@@ -42,6 +39,7 @@ final class Update extends Attempt {
         }
     }
 
+    final FlowDemand demand;
     final Flow flow;
     final int generation;
 
@@ -54,19 +52,10 @@ final class Update extends Attempt {
     /** The {@link NetworkChanges#getVersion} when the update began. */
     final long seenVersion;
 
-    /** The retry that started it, if any. */
-    final @Nullable Retry retry;
-
-    /** What the last refusal lacked, if the topology is the same. */
-    final Shortage earlierShortage;
+    /** What has ended the flow's last refusal. */
+    final Relief relief;
 
     final Avoidance avoidance;
-
-    /** It was queued behind all first attempts. */
-    final boolean isRetry;
-
-    /** It is the first update since a contingency plan refused the flow. */
-    final boolean checksPlannedRefusal;
 
     /** A region that had no room for the route of an earlier agreement. */
     @Nullable
@@ -93,63 +82,36 @@ final class Update extends Attempt {
     /** A slow transit region that the flow cannot avoid, and that has both of its deadlines in this update; or -1. */
     int unavoidableRegion = -1;
 
-    /** See {@link YieldingRepairs}. */
-    boolean hasYielded;
+    /** The domains offer no leg over a link that they have found lossy or slow. */
+    boolean excludesImpairedLinks;
+
+    /** The only legs that the domains should offer, if there are any. */
+    List<Long> pinnedLegIds = List.of();
 
     List<Path> newPaths = List.of();
-    private final YieldingRepairs yieldingRepairs;
+
     private Phase phase = Phase.RESERVING;
+
+    /** The wait for the hops, while it is {@link Phase#PREPARING}. */
+    private @Nullable Round hopRound;
+
+    private long phaseStartNs;
 
     /** By domain: what its finished rounds have cost, in the unit of {@link FailureHistory}. */
     private final Int2IntMap penalties = new Int2IntArrayMap();
 
-    Update(EngineContext context, Flow flow, long nowNs) {
-        super(
-                flow.key,
-                flow.getReverse() == null ? 0 : flow.getReverse().key,
-                flow.getSpec().getBandwidthKbps());
-        ParentContext parent = context.parent;
+    Update(EngineContext context, FlowDemand demand, long nowNs) {
+        this.demand = demand;
+        flow = demand.flow;
         FlowTask task = FlowTask.of(flow);
-        this.flow = flow;
-        yieldingRepairs = context.yieldingRepairs;
         generation = task.generation;
         spec = flow.getSpec();
-        isPinned = spec.getPinned();
-        if (flow.getCause() == ChangeCause.PATH_FAILURE) {
-            repairRank = OptionalInt.of(RepairRanks.computeRank(flow.getPaths().isEmpty(), flow.getPriority()));
-        }
         revision = flow.getRevision();
         startNs = nowNs;
-        seenVersion = parent.changes().getVersion();
-        retry = task.dueRetry;
-        task.dueRetry = null;
-        checksPlannedRefusal = task.isRefusedByPlan && flow.getState() == FlowState.REFUSED;
-        task.isRefusedByPlan = false;
-        if (checksPlannedRefusal) {
-            // The plan's negotiation was the first attempt.
-            task.failedUpdateCount = Math.max(1, task.failedUpdateCount);
-        }
-        earlierShortage = retry == null
-                        || retry.shortage == null
-                        || retry.cause == RetryCauses.OBSOLETE
-                        || parent.changes().getTopologyVersion() > retry.seenVersion
-                ? Shortage.NONE
-                : retry.shortage;
-        avoidance = new Avoidance(parent, context.implications, flow, nowNs);
-        isRetry = PlanningQueue.isRetry(flow);
-        // Most retries fail, and their holds would keep the last capacity from the few flows that can use it.
-        setTrial((checksPlannedRefusal || flow.getCause() == ChangeCause.RETRY)
-                && flow.getState() == FlowState.REFUSED
-                && task.failedUpdateCount > 0
-                && !task.isResumed);
-        task.isResumed = false;
-    }
-
-    /** A trial holds nothing, and only finds out whether a real attempt is worthwhile. */
-    void setTrial(boolean isTrial) {
-        isDryRun = isTrial;
-        isSinglePath = isTrial && flow.isDisconnected();
-        avoidance.setAdmitsLastResorts(isTrial && !avoidance.hasLateLastResort);
+        seenVersion = context.parent.changes().getVersion();
+        relief = task.relief == null ? Relief.NONE : task.relief;
+        task.relief = null;
+        avoidance = new Avoidance(context.parent, context.implications, flow, nowNs);
     }
 
     void addPenalty(int domain, int penalty) {
@@ -164,32 +126,45 @@ final class Update extends Attempt {
 
     /** Returns whether a new attempt could use {@code directedLink}, once this one has ended. */
     boolean hasCapacity(BoundaryLedger ledger, int directedLink) {
-        return Ints.contains(heldLinks, directedLink)
-                || newPaths.stream().anyMatch(path -> path.route != null && path.route.usesLink(directedLink))
-                || canAdmit(ledger, new int[] {directedLink}, false);
+        return newPaths.stream().anyMatch(path -> path.route != null && path.route.usesLink(directedLink))
+                || ledger.canAdmit(flow, new int[] {directedLink}, spec.getBandwidthKbps());
     }
 
     Phase getPhase() {
         return phase;
     }
 
-    void enterPhase(Phase next) {
+    void enterPhase(Phase next, long nowNs) {
         Preconditions.checkState(phase.canPrecede(next), "an update cannot change from %s to %s", phase, next);
         phase = next;
+        phaseStartNs = nowNs;
+        hopRound = null;
     }
 
-    @Override
-    protected boolean isNegotiating() {
+    void awaitHops(Round round) {
+        hopRound = round;
+    }
+
+    /** Returns when the latest wait for domains or probes began. */
+    long getRoundStartNs() {
+        return isNegotiating() ? demand.getRoundStartNs() : phaseStartNs;
+    }
+
+    /** Returns a domain whose answer or hops are awaited, and that satisfies {@code predicate}; or -1. */
+    int findOutstandingDomain(IntPredicate predicate) {
+        return hopRound == null ? demand.findOutstandingDomain(predicate) : hopRound.findOutstanding(predicate);
+    }
+
+    /** Returns the domains of its new paths. The caller must not change the result. */
+    BitSet getDomains() {
+        return demand.getDomains();
+    }
+
+    boolean hasDomain(int domain) {
+        return demand.hasDomain(domain);
+    }
+
+    boolean isNegotiating() {
         return phase == Phase.RESERVING;
-    }
-
-    @Override
-    boolean tryYield(int[] links, Runnable resumer) {
-        return yieldingRepairs.tryYield(this, links, resumer);
-    }
-
-    @Override
-    protected boolean canAdmit(BoundaryLedger ledger, int[] links, boolean isReverse) {
-        return ledger.canAdmit(isReverse ? flow.getReverse() : flow, links, bandwidthKbps);
     }
 }

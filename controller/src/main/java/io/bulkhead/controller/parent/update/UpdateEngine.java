@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.controller.parent.allocation.Allocator;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
@@ -39,7 +40,7 @@ public final class UpdateEngine {
     private final EngineContext context;
     private final ActiveUpdates updates;
     private final Committer committer;
-    private final Refusals refusals;
+    private final UpdateTimeouts timeouts;
     private final Installer installer;
     private final Planner planner;
     private final Retirer retirer;
@@ -51,32 +52,38 @@ public final class UpdateEngine {
 
     public UpdateEngine(ParentContext parent, FailureHandler.LossListener lossListener) {
         context = new EngineContext(parent);
-        updates = new ActiveUpdates(context, this::releaseHolds);
+        updates = new ActiveUpdates(context, this::endDemand);
         committer = new Committer(context);
         requests = new Requests(context, committer);
         failures = new FailureHandler(context, updates, lossListener);
         validator = new PathValidator(context);
         failureReports = new FailureReports(context, failures);
         plannedCommits = new PlannedCommits(context, failures, validator);
-        refusals = new Refusals(context, updates);
-        installer = new Installer(context, updates, committer, failures, refusals);
-        planner = new Planner(context, updates, installer, refusals);
+        Refusals refusals = new Refusals(context);
+        timeouts = new UpdateTimeouts(context, updates, refusals);
+        installer = new Installer(context, updates, committer, failures, timeouts);
+        planner = new Planner(context, updates, installer, refusals, timeouts);
         retirer = new Retirer(context, failures, validator);
         health = new HealthTracker(context);
-        reconciler = new Reconciler(context, updates, committer, retirer, refusals, health);
+        reconciler = new Reconciler(context, updates, planner.demands, committer, retirer, refusals, health);
         synchronizer = new Synchronizer(context, retirer, failures, validator);
         recovery = new StateRecovery(context, new UnconfirmedLog(context.parent, synchronizer::listExcessHops));
         damper = new FlowDamper(retirer, failures);
 
-        mover = new Mover(context, updates, committer);
+        mover = new Mover(context, updates, planner.demands, committer);
         pendingFlows = new PendingFlows(parent, refusals);
         if (parent.topology().hasRegions() && !parent.topology().getInventory().hasOutsideDomain()) {
             parent.flows().addChangeListener(flow -> pendingFlows.watchFlow(flow, parent.getTimeNs()));
         }
     }
 
-    private void releaseHolds(Update update) {
-        planner.releaseHolds(update);
+    private void endDemand(Flow flow) {
+        planner.demands.endDemand(flow);
+    }
+
+    /** Returns the allocator of the real ledger. Only the engine submits flows to it. */
+    public Allocator<?> getAllocator() {
+        return planner.demands.allocator;
     }
 
     public void restoreFlows(List<FlowRecord> records, long nowNs) {
@@ -162,7 +169,7 @@ public final class UpdateEngine {
         context.schedule.scheduleFlow(flow);
     }
 
-    /** As {@link #scheduleFlow}, but also ends the flow's update or its wait for a retry. */
+    /** As {@link #scheduleFlow}, but also ends the flow's update or its suspension. */
     public void invalidateFlow(Flow flow) {
         context.schedule.invalidateFlow(flow);
     }
@@ -181,7 +188,7 @@ public final class UpdateEngine {
     }
 
     public void checkTimeouts(long nowNs) {
-        refusals.expireUpdates(nowNs);
+        timeouts.expireUpdates(nowNs);
         installer.verifier.repeatProbes(nowNs);
         installer.interruptLateVerifications(nowNs);
         plannedCommits.activatedRoutes.verifier.repeatProbes(nowNs);
@@ -202,10 +209,10 @@ public final class UpdateEngine {
         }
         context.paths.releaseDuePaths(nowNs);
         installer.commitVerifiedUpdates();
-        context.retries.scheduleDue(context.queue.hasRetries(), nowNs);
+        context.schedule.resumeDueFlows(nowNs);
+        planner.demands.scanRefusals(nowNs);
         reconciler.reconcileFlows(nowNs);
-        boolean hasMore = mayStartUpdates && !failures.isCoalescing(nowNs) && planner.startUpdates(nowNs);
-        hasMore |= planner.advanceUpdates(nowNs);
+        boolean hasMore = planner.advanceUpdates(mayStartUpdates && !failures.isCoalescing(nowNs), nowNs);
         installer.closeBatch();
         return hasMore;
     }
@@ -233,7 +240,7 @@ public final class UpdateEngine {
     }
 
     public int getQueuedCount() {
-        return context.queue.getSize();
+        return planner.demands.getQueuedCount();
     }
 
     public int getUpdateCount() {
@@ -244,7 +251,8 @@ public final class UpdateEngine {
         context.timeline.collectMetrics(collector);
         collector.accept("bulkhead_updates_queued", getQueuedCount());
         collector.accept("bulkhead_updates_active", getUpdateCount());
-        collector.accept("bulkhead_retries_total", (double) context.retries.getRetryCount());
+        collector.accept("bulkhead_retries_total", (double) planner.demands.getRetryCount());
+        collector.accept("bulkhead_refusal_searches_total", (double) planner.demands.getRecheckCount());
         collector.accept("bulkhead_failed_routes_total", (double) failures.getFailedRouteCount());
     }
 }

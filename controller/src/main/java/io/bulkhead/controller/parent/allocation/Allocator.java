@@ -1,0 +1,405 @@
+package io.bulkhead.controller.parent.allocation;
+
+import com.google.common.collect.Lists;
+import io.bulkhead.allocation.Negotiation;
+import io.bulkhead.allocation.Step;
+import io.bulkhead.allocation.TopologyView;
+import io.bulkhead.controller.parent.allocation.Demand.State;
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.Round;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.BoundaryLedger;
+import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.routing.Ranks;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives out the capacity of one ledger. In each step it searches the waiting {@link Demand}s in the order of rank, holds
+ * boundary links, asks the children for legs, and grants the demands that have all their legs.
+ *
+ * <p>Searches run in parallel over copies of the ledger, and their results are admitted in the order of the tasks. So
+ * they are the same on every replica, and for any number of threads.
+ *
+ * <p>A hold can be revoked until its grant. An agreed demand waits for that while more urgent, unresolved demands could
+ * fill one of its links, but for one deadline at most. See journal/allocator.md.
+ */
+public final class Allocator<T extends Demand> {
+    /** Its methods run on the controller's thread. */
+    public interface Listener<T> {
+        /** It is the turn of a submitted demand. Returns its negotiation, or null after ending, parking or refusing it. */
+        default @Nullable Negotiation startDemand(T demand, long nowNs) {
+            throw new IllegalStateException("a demand was submitted without a negotiation");
+        }
+
+        /**
+         * {@code step} is final, and the demand keeps its holds in the children. After {@link Step.Agreed}, the boundary
+         * links are free for it only during this call.
+         */
+        void onFinished(T demand, Step step, long nowNs);
+
+        /** A domain of the candidate has no session. */
+        void onDomainAbsent(T demand, int domain, long nowNs);
+
+        default void onRoundAnswered(T demand, int lastDomain) {}
+
+        /** Returns the demand of the flow that has a direction with {@code flowKey}, if there is one. */
+        default @Nullable T findDemand(long flowKey) {
+            return null;
+        }
+    }
+
+    private static final int SEARCHES_PER_TASK = 32;
+
+    /** More tasks would search older residuals, and choose more links that have become full. */
+    private static final int MAX_RUNNING_TASK_COUNT = 16;
+
+    /** Keeps a step short, whatever the domains answer. Each search counts as at least one node. */
+    private static final int MAX_NODES_PER_STEP = 16_384;
+
+    private static final int DEFERRED_SEARCHES_PER_TASK = 8;
+
+    /** For one answer. */
+    private static final int MAX_VICTIM_COUNT = 1_024;
+
+    /** How often one demand may lose its holds, or repeat a round, on a child's word. */
+    private static final int MAX_DISPLACEMENT_COUNT = 8;
+
+    private record SearchTask<T>(List<T> demands, Runnable join) {}
+
+    final HoldLedger holds;
+    final UnresolvedDemand unresolved = new UnresolvedDemand();
+
+    private final ParentContext parent;
+    private final Listener<T> listener;
+    private final DemandQueue<T> queue = new DemandQueue<>();
+    private final List<T> deferred = new ArrayList<>();
+
+    /** Their deferred searches have finished. */
+    private final List<T> searched = new ArrayList<>();
+
+    /** By rank: the demands that wait for their grant, and some that no longer do. */
+    private final List<List<T>> agreed = new ArrayList<>();
+
+    private IntToLongFunction outsideDemandKbps = rank -> 0;
+    private int remainingStartCount;
+
+    public Allocator(ParentContext parent, BoundaryLedger ledger, Listener<T> listener) {
+        this.parent = parent;
+        this.listener = listener;
+        holds = new HoldLedger(ledger);
+        for (int rank = 0; rank < Ranks.COUNT; rank++) {
+            agreed.add(new ArrayList<>());
+        }
+    }
+
+    /** In a region: {@code sumMoreUrgentKbps} returns, for a rank, what the group above may ask for at more urgent ones. */
+    public void setOutsideDemand(IntToLongFunction sumMoreUrgentKbps) {
+        outsideDemandKbps = sumMoreUrgentKbps;
+    }
+
+    /** Returns, by directed boundary link, the bandwidth that a demand of {@code rank} may hold. */
+    public long[] copyAvailableKbps(int rank) {
+        return holds.copyAvailableKbps(rank);
+    }
+
+    /** Returns the bandwidth of the demands of {@code rank} for which less urgent ones leave capacity. */
+    public long getUnresolvedKbps(int rank) {
+        return unresolved.getBandwidthKbps(rank);
+    }
+
+    /** Has less urgent demands leave capacity for the new {@code demand}, until one deadline after {@code sinceNs}. */
+    public void beginContention(T demand, long sinceNs) {
+        unresolved.beginContention(demand, sinceNs + parent.getSettings().deadlineNs());
+    }
+
+    /** Queues a demand for {@link Listener#startDemand}. */
+    public void submitDemand(T demand) {
+        demand.negotiation = null;
+        queueDemand(demand);
+    }
+
+    /** Keeps the rank of a demand that has not started, and cannot be submitted yet. */
+    public void parkDemand(T demand) {
+        setState(demand, State.PARKED);
+    }
+
+    /** {@code demand} must be new, or have finished. */
+    public void beginNegotiation(T demand, Negotiation negotiation) {
+        releaseHolds(demand);
+        demand.negotiation = negotiation;
+        demand.interiorFreeKbps = Long.MAX_VALUE;
+        queueDemand(demand);
+    }
+
+    /** After a refusal, searches again with higher limits, or returns false if the negotiation has them already. */
+    public boolean extendLimits(T demand) {
+        boolean isExtended = Objects.requireNonNull(demand.negotiation).extendLimits();
+        if (isExtended) {
+            queueDemand(demand);
+        }
+        return isExtended;
+    }
+
+    /** Releases all that the demand holds, and ignores its searches and rounds from now on. */
+    public void endDemand(T demand) {
+        releaseHolds(demand);
+        demand.round = null;
+        demand.refusal = null;
+        demand.negotiation = null;
+        setState(demand, State.IDLE);
+    }
+
+    void setState(Demand demand, State state) {
+        unresolved.setState(demand, state, parent.getTimeNs());
+    }
+
+    private void queueDemand(T demand) {
+        setState(demand, State.QUEUED);
+        queue.add(demand);
+    }
+
+    private void releaseHolds(Demand demand) {
+        holds.release(demand);
+        setDomains(demand, Demand.NO_DOMAINS);
+    }
+
+    private void setDomains(Demand demand, BitSet domains) {
+        BitSet previous = demand.domains;
+        demand.domains = domains;
+        for (int domain = previous.nextSetBit(0);
+                domain >= 0 && !demand.isDryRun();
+                domain = previous.nextSetBit(domain + 1)) {
+            Session session = domains.get(domain) ? null : parent.children().findSession(domain);
+            if (session != null) {
+                session.getOutbox().addReleasedHolds(demand.flowKey);
+                if (demand.reverseKey != 0) {
+                    session.getOutbox().addReleasedHolds(demand.reverseKey);
+                }
+            }
+        }
+    }
+
+    /**
+     * Starts up to {@code maxStartCount} submitted demands, runs the searches, and grants. Returns whether the next step
+     * has more to search. No hold may be released later in this step, since children release before they reserve.
+     */
+    public boolean advanceDemands(Supplier<TopologyView> view, int maxStartCount, long nowNs) {
+        // The parent's own backlog takes no rank away, but a refusal must be shown within two deadlines.
+        unresolved.expireDemands(nowNs
+                - Math.min(
+                        parent.deadlines().getCongestionNs(),
+                        parent.getSettings().deadlineNs() * 3 / 4));
+        remainingStartCount = maxStartCount;
+        searched.forEach(demand -> applyStep(demand, nowNs));
+        searched.clear();
+        runSearches(view, nowNs);
+        startDeferredSearches();
+        grantDemands(nowNs);
+        return queue.peek(maxStartCount > 0) != null;
+    }
+
+    private void runSearches(Supplier<TopologyView> view, long nowNs) {
+        ArrayDeque<SearchTask<T>> tasks = new ArrayDeque<>();
+        int nodeCount = 0;
+        while (true) {
+            while (tasks.size() < MAX_RUNNING_TASK_COUNT
+                    && nodeCount < MAX_NODES_PER_STEP
+                    && queue.peek(remainingStartCount > 0) != null) {
+                List<T> demands = takeDemands(nowNs);
+                if (!demands.isEmpty()) {
+                    tasks.add(startTask(demands, view.get(), tasks.isEmpty()));
+                }
+            }
+            SearchTask<T> oldest = tasks.poll();
+            if (oldest == null) {
+                return;
+            }
+            oldest.join().run();
+            for (T demand : oldest.demands()) {
+                nodeCount += Math.max(1, demand.nodeCount);
+                applyStep(demand, nowNs);
+            }
+        }
+    }
+
+    /** Returns the next demands, which have one rank. */
+    private List<T> takeDemands(long nowNs) {
+        List<T> demands = new ArrayList<>(SEARCHES_PER_TASK);
+        for (T demand = queue.peek(remainingStartCount > 0);
+                demand != null
+                        && demands.size() < SEARCHES_PER_TASK
+                        && (demands.isEmpty() || demand.rank == demands.get(0).rank);
+                demand = queue.peek(remainingStartCount > 0)) {
+            queue.removeFirst(remainingStartCount > 0);
+            setState(demand, State.SEARCHING);
+            if (demand.negotiation == null) {
+                remainingStartCount--;
+                demand.negotiation = listener.startDemand(demand, nowNs);
+            }
+            if (demand.negotiation != null) {
+                demands.add(demand);
+            }
+        }
+        return demands;
+    }
+
+    /** A task that {@code isJoinedNext} would gain nothing from another thread. */
+    private SearchTask<T> startTask(List<T> demands, TopologyView view, boolean isJoinedNext) {
+        long[] availableKbps = holds.copyAvailableKbps(demands.get(0).rank);
+        Runnable searches = () -> demands.forEach(demand -> demand.search(view, availableKbps));
+        return new SearchTask<>(
+                demands, isJoinedNext ? searches : parent.environment().forkTask(searches));
+    }
+
+    private void startDeferredSearches() {
+        for (List<T> demands : Lists.partition(List.copyOf(deferred), DEFERRED_SEARCHES_PER_TASK)) {
+            parent.environment()
+                    .runUrgently(
+                            () -> demands.forEach(
+                                    demand -> demand.step = ((Step.Deferred) Objects.requireNonNull(demand.step))
+                                            .search()
+                                            .get()),
+                            () -> searched.addAll(demands));
+        }
+        deferred.clear();
+    }
+
+    private void applyStep(T demand, long nowNs) {
+        if (demand.state != State.SEARCHING) {
+            return;
+        }
+        Step step = Objects.requireNonNull(demand.step);
+        if (demand.hasLostHolds) {
+            queueDemand(demand);
+        } else if (step instanceof Step.Deferred) {
+            deferred.add(demand);
+        } else if (demand.refusal != null) {
+            demand.refusal.onRechecked(step, nowNs);
+        } else if (step instanceof Step.Ask ask) {
+            sendRequests(demand, ask, nowNs);
+        } else if (step instanceof Step.Agreed && !demand.isDryRun()) {
+            setState(demand, State.AGREED);
+            demand.agreedNs = Math.min(demand.agreedNs, nowNs);
+            agreed.get(demand.rank).add(demand);
+        } else {
+            setState(demand, State.IDLE);
+            listener.onFinished(demand, step, nowNs);
+        }
+    }
+
+    private void sendRequests(T demand, Step.Ask ask, long nowNs) {
+        if (!demand.isDryRun() && !holds.tryHold(demand, ask.directedLinks())) {
+            Negotiation negotiation = Objects.requireNonNull(demand.negotiation);
+            negotiation.discardHolds();
+            negotiation.recordContention(holds.copyAvailableKbps(demand.rank));
+            queueDemand(demand);
+            return;
+        }
+        setDomains(demand, ask.domains());
+        for (Step.DomainRequest request : ask.requests()) {
+            if (parent.children().findSession(request.domain()) == null) {
+                setState(demand, State.IDLE);
+                listener.onDomainAbsent(demand, request.domain(), nowNs);
+                return;
+            }
+        }
+        Reserve.Builder template = Reserve.newBuilder()
+                .setFlowKey(demand.flowKey)
+                .setReverseFlowKey(demand.reverseKey)
+                .setDryRun(demand.isDryRun());
+        demand.configureReserve(template);
+        setState(demand, State.ASKED);
+        demand.roundStartNs = nowNs;
+        demand.round = parent.rounds()
+                .beginRound(
+                        template, ask.requests(), (round, lastDomain) -> onAnswered(demand, round, lastDomain), nowNs);
+    }
+
+    private void onAnswered(T demand, Round round, int lastDomain) {
+        if (round.equals(demand.round)) {
+            demand.round = null;
+            demand.answeredRound = round;
+            queueDemand(demand);
+            round.passAnswers((answer, domain) -> displaceHolds(demand, answer, domain));
+            listener.onRoundAnswered(demand, lastDomain);
+        }
+    }
+
+    /**
+     * Revokes the less urgent holds that kept {@code domain} from giving legs to {@code claimant}, which then asks again. A child
+     * can name only flows that have a hold in it, and only a few times.
+     */
+    private void displaceHolds(T claimant, LegAnswer answer, int domain) {
+        int victimCount = claimant.displacementCount < MAX_DISPLACEMENT_COUNT && !claimant.isDryRun()
+                ? Math.min(answer.getDisplacedFlowKeysCount(), MAX_VICTIM_COUNT)
+                : 0;
+        for (int index = 0; index < victimCount; index++) {
+            T victim = listener.findDemand(answer.getDisplacedFlowKeys(index));
+            if (victim == null
+                    || victim.negotiation == null
+                    || victim.rank <= claimant.rank
+                    || victim.displacementCount >= MAX_DISPLACEMENT_COUNT) {
+                continue;
+            }
+            if (victim.domains.get(domain)) {
+                victim.displacementCount++;
+                revokeHolds(victim);
+            }
+            if (!claimant.hasLostHolds) {
+                claimant.displacementCount++;
+                claimant.hasLostHolds = true;
+                holds.release(claimant);
+            }
+        }
+    }
+
+    /** Releases the holds of a demand that has not been granted, and has it searched again with what it has learned. */
+    private void revokeHolds(T demand) {
+        releaseHolds(demand);
+        demand.hasLostHolds = true;
+        demand.round = null;
+        if (demand.state == State.ASKED || demand.state == State.AGREED) {
+            queueDemand(demand);
+        }
+    }
+
+    private void grantDemands(long nowNs) {
+        long moreUrgentKbps = 0;
+        for (int rank = 0; rank < Ranks.COUNT; rank++) {
+            if (!agreed.get(rank).isEmpty()) {
+                long marginKbps = moreUrgentKbps + outsideDemandKbps.applyAsLong(rank);
+                agreed.get(rank)
+                        .removeIf(demand -> demand.state != State.AGREED || decideGrant(demand, marginKbps, nowNs));
+            }
+            moreUrgentKbps += unresolved.getBandwidthKbps(rank);
+        }
+    }
+
+    /** Grants or revokes {@code demand}, or returns false if it must wait. */
+    private boolean decideGrant(T demand, long moreUrgentKbps, long nowNs) {
+        boolean isUncontested =
+                demand.interiorFreeKbps >= moreUrgentKbps && holds.hasRoom(demand, demand.rank - 1, moreUrgentKbps);
+        if (!isUncontested && !holds.hasRoom(demand, -1, 0)) {
+            revokeHolds(demand);
+            return true;
+        }
+        if (!isUncontested && nowNs - demand.agreedNs < parent.getSettings().deadlineNs()) {
+            return false;
+        }
+        Step step = Objects.requireNonNull(demand.step);
+        holds.release(demand);
+        setState(demand, State.IDLE);
+        demand.negotiation = null;
+        demand.step = null;
+        listener.onFinished(demand, step, nowNs);
+        return true;
+    }
+}

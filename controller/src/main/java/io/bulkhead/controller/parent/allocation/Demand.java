@@ -1,0 +1,164 @@
+package io.bulkhead.controller.parent.allocation;
+
+import io.bulkhead.allocation.Negotiation;
+import io.bulkhead.allocation.Step;
+import io.bulkhead.allocation.TopologyView;
+import io.bulkhead.controller.parent.child.Round;
+import io.bulkhead.protocol.Reserve;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** One flow's need for paths, and the capacity that an {@link Allocator} holds for it. */
+public abstract class Demand {
+    enum State {
+        /** New, granted or ended; or its listener is deciding what follows a negotiation. */
+        IDLE,
+        /** It cannot be searched yet, but less urgent demands leave capacity for it. */
+        PARKED,
+        QUEUED,
+        SEARCHING,
+        /** Waits for the answers of a round. */
+        ASKED,
+        /** Holds all its legs, and waits for its grant. */
+        AGREED,
+        /** A {@link RefusalWatch} has it. */
+        REFUSED
+    }
+
+    static final BitSet NO_DOMAINS = new BitSet(0);
+
+    final long flowKey;
+
+    /** 0 unless the flow is bidirectional. */
+    final long reverseKey;
+
+    final int bandwidthKbps;
+
+    /** See {@link io.bulkhead.routing.Ranks}. */
+    int rank;
+
+    State state = State.IDLE;
+
+    /** Less urgent demands leave capacity for it while it is unresolved, but only until {@link #contentionEndNs}. */
+    boolean isContending;
+
+    long contentionEndNs;
+
+    /** Null until the demand starts. */
+    @Nullable
+    Negotiation negotiation;
+
+    /** Set while {@link #negotiation} only tests whether this refusal still holds. */
+    RefusalWatch.@Nullable Entry<?> refusal;
+
+    /** Written by a search on any thread, and read after its task has finished. */
+    @Nullable
+    Step step;
+
+    /** Of the search that set {@link #step}. */
+    int nodeCount;
+
+    /** The round whose answers are awaited, or null. */
+    @Nullable
+    Round round;
+
+    long roundStartNs;
+
+    /** A complete round whose answers the next search reads. */
+    @Nullable
+    Round answeredRound;
+
+    /** The next search must not rely on the holds of the last round. */
+    boolean hasLostHolds;
+
+    /** How often a child has named it as a victim, or named victims for it. */
+    int displacementCount;
+
+    /** Its directed boundary links, and then those of the reverse direction. */
+    int[] heldLinks = IntArrays.EMPTY_ARRAY;
+
+    /** The domains of the candidate paths. Each has a hold until the prepare, and the source until the commit. */
+    BitSet domains = NO_DOMAINS;
+
+    /** The least free bandwidth that a child has reported beside one of its holds. */
+    long interiorFreeKbps = Long.MAX_VALUE;
+
+    /** When it first waited for its grant. */
+    long agreedNs = Long.MAX_VALUE;
+
+    /** See {@link UnresolvedDemand#hadCompetitor}. */
+    long departureCount;
+
+    protected Demand(long flowKey, long reverseKey, int bandwidthKbps, int rank) {
+        this.flowKey = flowKey;
+        this.reverseKey = reverseKey;
+        this.bandwidthKbps = bandwidthKbps;
+        this.rank = rank;
+    }
+
+    /** Sets the fields of a round's requests that do not depend on the candidate. */
+    protected abstract void configureReserve(Reserve.Builder reserve);
+
+    /** Returns whether the domains only answer, and nothing is held. */
+    protected boolean isDryRun() {
+        return false;
+    }
+
+    /** Returns the bandwidth of one direction's own reservations on {@code directedLink}, which its new paths may use. */
+    protected long getCreditKbps(int directedLink, boolean isReverse) {
+        return 0;
+    }
+
+    public boolean hasParameters(long otherReverseKey, int otherBandwidthKbps, int otherRank) {
+        return reverseKey == otherReverseKey && bandwidthKbps == otherBandwidthKbps && rank == otherRank;
+    }
+
+    public int getRank() {
+        return rank;
+    }
+
+    public boolean isRefused() {
+        return refusal != null;
+    }
+
+    /** Returns a domain that has not answered in the present round and satisfies {@code predicate}, or -1. */
+    public int findOutstandingDomain(IntPredicate predicate) {
+        return round == null ? -1 : round.findOutstanding(predicate);
+    }
+
+    public long getRoundStartNs() {
+        return roundStartNs;
+    }
+
+    /** Returns the domains in which it has holds. The caller must not change the result. */
+    public BitSet getDomains() {
+        return domains;
+    }
+
+    public boolean hasDomain(int domain) {
+        return domains.get(domain);
+    }
+
+    /** Runs on any thread. */
+    void search(TopologyView view, long[] availableKbps) {
+        Negotiation running = Objects.requireNonNull(negotiation);
+        if (hasLostHolds) {
+            running.discardHolds();
+            interiorFreeKbps = Long.MAX_VALUE;
+        } else if (answeredRound != null) {
+            answeredRound.passAnswers((answer, domain) -> {
+                running.addAnswer(domain, answer);
+                if (answer.hasFreeKbps()) {
+                    interiorFreeKbps = Math.min(interiorFreeKbps, Integer.toUnsignedLong(answer.getFreeKbps()));
+                }
+            });
+        }
+        hasLostHolds = false;
+        answeredRound = null;
+        step = running.advanceBriefly(view, availableKbps);
+        nodeCount = running.getLastNodeCount();
+    }
+}

@@ -1,0 +1,87 @@
+package io.bulkhead.controller.parent.allocation;
+
+import io.bulkhead.controller.parent.allocation.Demand.State;
+import io.bulkhead.routing.Ranks;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** Changes the demands' states, and sums by rank the contending demands that have neither paths nor a final refusal. */
+final class UnresolvedDemand {
+    /** By rank. An agreed demand is left out, since its holds show which links it needs. */
+    private final long[] bandwidthsKbps = new long[Ranks.COUNT];
+
+    /** By rank: the demands that have holds or may get some, and when that number last fell. */
+    private final int[] activeCounts = new int[Ranks.COUNT];
+
+    private final long[] lastActiveNs = new long[Ranks.COUNT];
+    private final PriorityQueue<Demand> contenders =
+            new PriorityQueue<>(Comparator.comparingLong(demand -> demand.contentionEndNs));
+    private long departureCount;
+
+    UnresolvedDemand() {
+        Arrays.fill(lastActiveNs, Long.MIN_VALUE);
+    }
+
+    /** {@code demand} must be new. */
+    void beginContention(Demand demand, long endNs) {
+        demand.isContending = true;
+        demand.contentionEndNs = endNs;
+        demand.departureCount = departureCount;
+        contenders.add(demand);
+    }
+
+    void endContention(Demand demand) {
+        addDemand(demand, -1);
+        demand.isContending = false;
+    }
+
+    /** Ends the contention of each demand whose time was over at {@code timeNs}. */
+    void expireDemands(long timeNs) {
+        while (!contenders.isEmpty() && contenders.element().contentionEndNs <= timeNs) {
+            endContention(contenders.remove());
+        }
+    }
+
+    void setState(Demand demand, State state, long nowNs) {
+        if (demand.isContending && isActive(demand.state) && !isActive(state)) {
+            lastActiveNs[demand.rank] = nowNs;
+            departureCount++;
+            // Its own departure does not show that it had a competitor.
+            demand.departureCount++;
+        }
+        addDemand(demand, -1);
+        demand.state = state;
+        addDemand(demand, 1);
+    }
+
+    private void addDemand(Demand demand, int sign) {
+        if (demand.isContending && demand.state != State.IDLE) {
+            bandwidthsKbps[demand.rank] += demand.state == State.AGREED ? 0 : (long) sign * demand.bandwidthKbps;
+            activeCounts[demand.rank] += isActive(demand.state) ? sign : 0;
+        }
+    }
+
+    private static boolean isActive(State state) {
+        return state != State.IDLE && state != State.PARKED && state != State.REFUSED;
+    }
+
+    long getBandwidthKbps(int rank) {
+        return bandwidthsKbps[rank];
+    }
+
+    /** Returns whether another demand may have had holds while {@code demand} was negotiated. */
+    boolean hadCompetitor(Demand demand) {
+        return demand.departureCount != departureCount
+                || Arrays.stream(activeCounts).anyMatch(count -> count > 0);
+    }
+
+    /** Returns the least rank that has been active since {@code sinceNs}, or {@link Ranks#COUNT}. */
+    int findActiveRank(long sinceNs) {
+        int rank = 0;
+        while (rank < Ranks.COUNT && activeCounts[rank] == 0 && lastActiveNs[rank] < sinceNs) {
+            rank++;
+        }
+        return rank;
+    }
+}

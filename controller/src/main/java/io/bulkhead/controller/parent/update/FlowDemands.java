@@ -1,0 +1,185 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.allocation.Step;
+import io.bulkhead.controller.parent.allocation.Allocator;
+import io.bulkhead.controller.parent.allocation.RefusalWatch;
+import io.bulkhead.controller.parent.allocation.RefusalWatch.Relief;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.routing.Ranks;
+import io.bulkhead.routing.Ranks.Urgency;
+
+/** Keeps one {@link FlowDemand} in the allocator for each flow that lacks paths: parked, queued, in an update, or refused. */
+final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
+    /** A domain that refused falsely sends no notice when it stops, so every refusal is repeated this often. */
+    private static final long MIN_REFUSAL_LIFETIME_NS = 60_000 * Timing.MS;
+
+    final Allocator<FlowDemand> allocator;
+
+    private final EngineContext context;
+    private final ParentContext parent;
+    private final Refusals refusals;
+    private final RefusalWatch<FlowDemand> watch;
+    private boolean isWarmingUp = true;
+    private int queuedCount;
+    private long retryCount;
+
+    FlowDemands(EngineContext context, Refusals refusals, Allocator.Listener<FlowDemand> listener) {
+        this.context = context;
+        this.refusals = refusals;
+        parent = context.parent;
+        allocator = new Allocator<>(parent, parent.ledger(), listener);
+        watch = new RefusalWatch<>(parent, allocator, this);
+    }
+
+    static int computeRank(Flow flow) {
+        boolean hasPath = !flow.getPaths().isEmpty();
+        return Ranks.computeRank(
+                switch (flow.getCause()) {
+                    case PATH_FAILURE -> hasPath ? Urgency.DEGRADED : Urgency.DISCONNECTED;
+                    case REQUEST -> Urgency.REQUESTED;
+                    default -> FlowTask.of(flow).findMove() != null ? Urgency.MOVED : getRefusedUrgency(flow);
+                },
+                flow.getPriority());
+    }
+
+    private static Urgency getRefusedUrgency(Flow flow) {
+        return flow.getPaths().isEmpty() ? Urgency.REFUSED : Urgency.REFUSED_DEGRADED;
+    }
+
+    int getQueuedCount() {
+        return queuedCount;
+    }
+
+    long getRetryCount() {
+        return retryCount;
+    }
+
+    long getRecheckCount() {
+        return watch.getRecheckCount();
+    }
+
+    boolean isWarmingUp() {
+        return isWarmingUp;
+    }
+
+    void endWarmUp() {
+        isWarmingUp = false;
+    }
+
+    /** The flow must have no update. */
+    void submitFlow(Flow flow, long nowNs) {
+        FlowDemand demand = getOrCreateDemand(flow, nowNs);
+        if (!demand.isQueued()) {
+            demand.queuedNs = nowNs;
+            queuedCount++;
+            allocator.submitDemand(demand);
+        }
+    }
+
+    /** Has less urgent flows leave capacity for one that cannot start its update yet. */
+    void parkFlow(Flow flow, long nowNs) {
+        FlowDemand demand = getOrCreateDemand(flow, nowNs);
+        dequeueDemand(demand);
+        allocator.parkDemand(demand);
+    }
+
+    private FlowDemand getOrCreateDemand(Flow flow, long nowNs) {
+        FlowTask task = FlowTask.of(flow);
+        int rank = computeRank(flow);
+        if (task.demand != null && task.demand.isCurrent(rank) && !task.demand.isRefused()) {
+            return task.demand;
+        }
+        endDemand(flow);
+        FlowDemand demand = new FlowDemand(flow, rank);
+        task.demand = demand;
+        task.demandedNs = Math.min(task.demandedNs, nowNs);
+        allocator.beginContention(demand, task.demandedNs);
+        return demand;
+    }
+
+    void dequeueDemand(FlowDemand demand) {
+        queuedCount -= demand.isQueued() ? 1 : 0;
+        demand.queuedNs = FlowDemand.NOT_QUEUED;
+    }
+
+    /** Ends the flow's demand, if it has one, and releases its holds. */
+    void endDemand(Flow flow) {
+        FlowTask task = FlowTask.of(flow);
+        FlowDemand demand = task.demand;
+        if (demand != null) {
+            dequeueDemand(demand);
+            allocator.endDemand(demand);
+            task.demand = null;
+        }
+    }
+
+    /**
+     * Has a demand without an update wait until it may fit.
+     *
+     * @param isTemporary the refusal rests on something that ends without a notice
+     */
+    void refuseDemand(
+            FlowDemand demand, Step.Refused refused, long seenVersion, boolean isTemporary, Relief relief, long nowNs) {
+        FlowTask.of(demand.flow).demand = demand;
+        demand.update = null;
+        long lifetimeNs = isTemporary
+                ? context.settings.deadlineNs() / 4
+                : parent.environment().getRandom().nextLong(MIN_REFUSAL_LIFETIME_NS, MIN_REFUSAL_LIFETIME_NS * 3 / 2);
+        watch.watchRefusal(demand, refused, seenVersion, lifetimeNs, relief, nowNs);
+    }
+
+    void scanRefusals(long nowNs) {
+        watch.scanRefusals(nowNs);
+    }
+
+    @Override
+    public boolean isBlocked(FlowDemand demand) {
+        return refusals.findAbsentEndDomain(demand.flow) != null;
+    }
+
+    @Override
+    public boolean isAwaitingChild(FlowDemand demand, Refusal refusal, long nowNs) {
+        if (isWarmingUp || refusal.getReason() != RefusalReason.DOMAIN_UNAVAILABLE) {
+            return isWarmingUp;
+        }
+        Child endDomain = refusals.findAbsentEndDomain(demand.flow);
+        if (endDomain != null) {
+            return endDomain.isFailingOver(nowNs);
+        }
+        // A liar can fail over again and again.
+        return nowNs - FlowTask.of(demand.flow).demandedNs < context.settings.deadlineNs()
+                && parent.children().getAll().stream().anyMatch(child -> child.isFailingOver(nowNs));
+    }
+
+    @Override
+    public boolean lacksPaths(FlowDemand demand) {
+        return !demand.flow.isCompliant();
+    }
+
+    @Override
+    public int onRefusalFinal(FlowDemand demand, Refusal refusal) {
+        Flow flow = demand.flow;
+        FlowTask task = FlowTask.of(flow);
+        if (demand.generation == task.generation) {
+            refusals.publishFinalRefusal(flow, refusal, !isBlocked(demand));
+            task.demandedNs = FlowTask.NOT_DEMANDED;
+        }
+        return Ranks.computeRank(getRefusedUrgency(flow), flow.getPriority());
+    }
+
+    @Override
+    public void onRelieved(FlowDemand demand, Relief relief) {
+        if (demand.generation == FlowTask.of(demand.flow).generation) {
+            retryCount++;
+            if (relief.wasFinal()) {
+                endDemand(demand.flow);
+            }
+            context.schedule.retryFlow(demand.flow, relief);
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.bulkhead.routing;
+
+import static io.bulkhead.model.FlowSpecs.MAX_PRIORITY;
+
+import com.google.common.primitives.Ints;
+
+/** The order in which every tier grants capacity, from 0: by {@link Urgency}, and then from the highest priority down. */
+public final class Ranks {
+    public enum Urgency {
+        /** A failure has left the flow without a path. */
+        DISCONNECTED,
+        /** A failure has taken one of its two paths. */
+        DEGRADED,
+        REQUESTED,
+        /** It has been refused, and has no path. */
+        REFUSED,
+        /** It has been refused, and has a path. */
+        REFUSED_DEGRADED,
+        /** An operator moves it. */
+        MOVED
+    }
+
+    private static final int PRIORITY_COUNT = MAX_PRIORITY + 1;
+
+    public static final int COUNT = Urgency.values().length * PRIORITY_COUNT;
+
+    /** The ranks below this are those of repairs. */
+    public static final int REPAIR_COUNT = Urgency.REQUESTED.ordinal() * PRIORITY_COUNT;
+
+    private Ranks() {}
+
+    public static int computeRank(Urgency urgency, int priority) {
+        return urgency.ordinal() * PRIORITY_COUNT + MAX_PRIORITY - Ints.constrainToRange(priority, 0, MAX_PRIORITY);
+    }
+}
