@@ -107,11 +107,18 @@ add_switch() {
 add_port() {
     local switch=$1 port=$2 domain=${1%-*}
     shift 2
-    ip -n "bulkhead-$domain" link set "$switch.$port" up
+    # Open vSwitch drops merged frames, and the kernel must neither send nor receive on its ports.
+    ip netns exec "bulkhead-$domain" bash -e -s "$switch.$port" <<'SCRIPT'
+ethtool -K "$1" gro off lro off
+[[ ! -d /proc/sys/net/ipv6 ]] || echo 1 >"/proc/sys/net/ipv6/conf/$1/disable_ipv6"
+tc qdisc add dev "$1" clsact
+tc filter add dev "$1" ingress bpf direct-action bytecode '1,6 0 0 2'
+ip link set "$1" up
+SCRIPT
     configure_ovs "$domain" add-port "$switch" "$switch.$port" -- set Interface "$switch.$port" ofport_request="$port" "$@"
 }
 
-# Arguments: switch, port. Adds the port with BFD and the queues of docs/switches.md, for the 1 Gbit/s of network.json.
+# Arguments: switch, port. Adds the port with BFD and the queues of docs/switches.md, for the 1 Gbit/s of network.json. A veth pair has no framing.
 add_link_port() {
     local device=$1.$2 kbps=1000000 queue address
     local burst=$((kbps / 8 + 1600))

@@ -20,6 +20,7 @@ import io.bulkhead.cli.deployment.UpgradeCommand;
 import io.bulkhead.cli.lab.BenchCommand;
 import io.bulkhead.cli.lab.DemoCommand;
 import io.bulkhead.cli.lab.LabCommand;
+import io.bulkhead.cli.switchcheck.SwitchCommand;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class Main {
             BackupCommand.class,
             RestoreCommand.class,
             UpgradeCommand.class,
+            SwitchCommand.class,
             SwitchHostCommand.class,
             LabCommand.class,
             BenchCommand.class,

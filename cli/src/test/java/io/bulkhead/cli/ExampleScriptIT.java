@@ -1,12 +1,11 @@
 package io.bulkhead.cli;
 
 import static io.bulkhead.cli.TestDeployment.runCommand;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -95,14 +94,13 @@ class ExampleScriptIT {
     }
 
     private static TestDeployment.Result runInNamespaces(String commands) throws Exception {
-        Path output = directory.resolve("output");
-        ProcessBuilder builder = new ProcessBuilder(
-                        "unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c", commands)
-                .redirectErrorStream(true)
-                .redirectOutput(output.toFile());
-        builder.environment().put("script", EXAMPLE.resolve("ovs.sh").toString());
-        builder.environment().put("grid", directory.resolve("grid").toString());
-        int exitCode = builder.start().waitFor();
-        return new TestDeployment.Result(exitCode, Files.readString(output, UTF_8));
+        return Namespaces.runCommands(
+                commands,
+                Map.of(
+                        "script",
+                        EXAMPLE.resolve("ovs.sh").toString(),
+                        "grid",
+                        directory.resolve("grid").toString()),
+                directory);
     }
 }

@@ -4,6 +4,7 @@ import io.bulkhead.lab.dataplane.EmulatedNetwork.Elements;
 import io.bulkhead.lab.dataplane.LabClock;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.openflow.pipeline.LinkQueues;
 import io.bulkhead.softswitch.link.Condition;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -94,7 +95,7 @@ final class LinkFaults implements PacketEvidence.LinkOutages {
                         .addAll(
                                 next == Condition.SILENTLY_DOWN
                                         ? List.of("qdisc replace dev " + name + " root handle 2: pfifo limit 0")
-                                        : LinkQueues.createCommands(name, link.capacityKbps()));
+                                        : LinkQueues.createCommands(name, link.capacityKbps(), false));
             }
         }
     }

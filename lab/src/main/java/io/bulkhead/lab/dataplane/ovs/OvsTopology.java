@@ -4,6 +4,7 @@ import com.google.common.net.InetAddresses;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.openflow.pipeline.Frames;
+import io.bulkhead.openflow.pipeline.LinkQueues;
 import io.bulkhead.softswitch.link.Wiring;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,9 +21,6 @@ import org.projectfloodlight.openflow.types.MacAddress;
  */
 final class OvsTopology implements AutoCloseable {
     static final String HOST_INTERFACE = "eth0";
-
-    /** Leaves room for labels on a full-size packet. */
-    static final int LINK_MTU = 1600;
 
     /** A port is down after three missed intervals. BFD runs on the thread that also forwards packets. */
     private static final int BFD_INTERVAL_MS = 250;
@@ -202,9 +200,9 @@ final class OvsTopology implements AutoCloseable {
                 commands.add("link add name %s mtu %d type veth peer name %s mtu %d netns %s"
                         .formatted(
                                 getLinkInterface(linkEnd),
-                                LINK_MTU,
+                                LinkQueues.LINK_MTU,
                                 getLinkInterface(farEnd),
-                                LINK_MTU,
+                                LinkQueues.LINK_MTU,
                                 getDomainNamespace(getDomainOfLinkEnd(farEnd)).getPath()));
             }
         }
@@ -240,7 +238,7 @@ final class OvsTopology implements AutoCloseable {
         for (int linkEnd : listLinkEnds(domainIndex)) {
             long capacityKbps =
                     network.links().get(Wiring.getLinkIndex(linkEnd)).capacityKbps();
-            commands.addAll(LinkQueues.createCommands(getLinkInterface(linkEnd), capacityKbps));
+            commands.addAll(LinkQueues.createCommands(getLinkInterface(linkEnd), capacityKbps, false));
         }
         Command.run(getDomainNamespace(domainIndex).wrapCommand("tc", "-batch", "-"), commands);
     }

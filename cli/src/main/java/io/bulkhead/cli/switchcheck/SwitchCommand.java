@@ -1,0 +1,59 @@
+package io.bulkhead.cli.switchcheck;
+
+import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.deployment.SwitchesConfig;
+import io.bulkhead.model.network.NetworkFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "switch", description = "Checks the settings of Open vSwitch on this host.")
+public final class SwitchCommand {
+    @Spec
+    private CommandSpec spec;
+
+    @Command(
+            name = "check",
+            description =
+                    "Prints each wrong setting of this host's Open vSwitch bridges with its remedy, and exits with 1 if there is one."
+                            + " It needs root, and changes nothing.")
+    int checkSwitches(
+            @Parameters(index = "0", paramLabel = "DIRECTORY", description = "The domain's switches-DOMAIN directory.")
+                    Path directory,
+            @Parameters(
+                            index = "1..*",
+                            arity = "0..*",
+                            paramLabel = "BRIDGE",
+                            description = "The bridges to check. Default: all.")
+                    String[] bridges,
+            @Option(
+                            names = "--network",
+                            required = true,
+                            paramLabel = "FILE",
+                            description = "The deployment's network.json.")
+                    Path networkFile)
+            throws IOException {
+        ProcessDirectory switches = new ProcessDirectory(directory.toAbsolutePath());
+        BridgeCheck check = new BridgeCheck(
+                Host::runLocalCommand,
+                NetworkFile.read(networkFile),
+                switches.readConfig(SwitchesConfig.class),
+                switches.getCredentialsDirectory());
+        List<String> checked = check.checkBridges(bridges == null ? List.of() : List.of(bridges));
+        PrintWriter output = spec.commandLine().getOut();
+        for (Fault fault : check.getFaults()) {
+            output.println(fault.subject() + ": " + fault.description());
+            fault.remedy().forEach(line -> output.println("    " + line));
+        }
+        output.println("Checked " + String.join(", ", checked) + ". Faults: "
+                + check.getFaults().size());
+        return check.getFaults().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+}
