@@ -97,6 +97,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A link between domains is down. 'bulkhead domain links' shows which."
+      - alert: BulkheadUpgradeUnfinished
+        expr: bulkhead_openflow_authority_missing == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The switches of {{ $labels.group }} accept any certificate of the network as their controller. Run 'bulkhead upgrade', and copy the files that it names."
       - alert: BulkheadCertificateExpiring
         expr: bulkhead_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
