@@ -73,6 +73,34 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The parent cannot reach a domain."
+      - alert: BulkheadGatewayWithoutParent
+        expr: bulkhead_gateway_parent_connected == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the parent. It accepts no change, and knows no flow's health."
+      # A carrier that monitors only its own domain has no parent to report this.
+      - alert: BulkheadGroupWithoutParent
+        expr: bulkhead_domain_parent_session_open == 0 or bulkhead_region_parent_session_open == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no session with its parent."
+      - alert: BulkheadFlowsDown
+        expr: max(bulkhead_gateway_flow_health{health="down"}) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} flows deliver nothing. 'bulkhead flow list --health down' shows which."
+      # A gateway without its parent counts every flow as unknown.
+      - alert: BulkheadFlowsImpaired
+        expr: >-
+          max by (health) (bulkhead_gateway_flow_health{health=~"degraded|unknown"}
+          and on (instance) bulkhead_gateway_parent_connected == 1) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} flows are {{ $labels.health }}. 'bulkhead flow list --health {{ $labels.health }}' shows which."
       - alert: BulkheadFlowsRefused
         expr: bulkhead_flows_refused > 0
         for: 1m
@@ -107,3 +135,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+      - alert: BulkheadSwitchCertificateExpiring
+        expr: bulkhead_switch_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of a switch that is connected to {{ $labels.instance }} expires within 30 days."

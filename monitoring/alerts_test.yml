@@ -18,6 +18,12 @@ tests:
       - {series: 'bulkhead_domain_down_links{instance="a"}', values: 0+0x20}
       - {series: 'bulkhead_boundary_down_links{instance="a"}', values: 0+0x20}
       - {series: 'bulkhead_certificate_expiry_timestamp_seconds{instance="a"}', values: 63072000+0x20}
+      - {series: 'bulkhead_switch_certificate_expiry_timestamp_seconds{instance="a"}', values: 63072000+0x20}
+      - {series: 'bulkhead_domain_parent_session_open{instance="a"}', values: 1+0x20}
+      - {series: 'bulkhead_gateway_parent_connected{instance="g"}', values: 1+0x20}
+      - {series: 'bulkhead_gateway_flow_health{instance="g", health="ok"}', values: 5+0x20}
+      - {series: 'bulkhead_gateway_flow_health{instance="g", health="down"}', values: 0+0x20}
+      - {series: 'bulkhead_gateway_flow_health{instance="g", health="degraded"}', values: 0+0x20}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -38,6 +44,9 @@ tests:
       - {series: 'bulkhead_domain_down_links{instance="a"}', values: 1+0x20}
       - {series: 'bulkhead_boundary_down_links{instance="a"}', values: 1+0x20}
       - {series: 'bulkhead_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400+0x20}
+      - {series: 'bulkhead_switch_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400+0x20}
+      - {series: 'bulkhead_domain_parent_session_open{instance="a"}', values: 0+0x20}
+      - {series: 'bulkhead_region_parent_session_open{instance="b"}', values: 0+0x20}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -55,6 +64,8 @@ tests:
           - {labels: '{alertname="BulkheadLinkDown"}', value: 1}
           - {labels: '{alertname="BulkheadBoundaryLinkDown"}', value: 1}
           - {labels: '{alertname="BulkheadCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="BulkheadSwitchCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="BulkheadGroupWithoutParent"}', value: 2}
   - name: a parent with two replicas left has neither quorum nor redundancy
     interval: 1m
     input_series:
@@ -83,3 +94,33 @@ tests:
           - exp_labels: {severity: warning, group: north}
             exp_annotations:
               summary: The leader of group north cannot replicate to a follower. Its log names it.
+
+  - name: flows are down or degraded, and one gateway has lost its parent
+    interval: 15s
+    input_series:
+      - {series: 'bulkhead_gateway_parent_connected{instance="g1"}', values: 1+0x20}
+      - {series: 'bulkhead_gateway_flow_health{instance="g1", health="down"}', values: 5+0x20}
+      - {series: 'bulkhead_gateway_flow_health{instance="g1", health="degraded"}', values: 2+0x20}
+      - {series: 'bulkhead_gateway_flow_health{instance="g1", health="unknown"}', values: 0+0x20}
+      - {series: 'bulkhead_gateway_parent_connected{instance="g2"}', values: 0+0x20}
+      - {series: 'bulkhead_gateway_flow_health{instance="g2", health="down"}', values: 0+0x20}
+      - {series: 'bulkhead_gateway_flow_health{instance="g2", health="unknown"}', values: 7+0x20}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: BulkheadFlowsDown
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: 5 flows deliver nothing. 'bulkhead flow list --health down' shows which.
+      - eval_time: 2m
+        alertname: BulkheadFlowsImpaired
+        exp_alerts:
+          - exp_labels: {severity: warning, health: degraded}
+            exp_annotations:
+              summary: 2 flows are degraded. 'bulkhead flow list --health degraded' shows which.
+      - eval_time: 1m
+        alertname: BulkheadGatewayWithoutParent
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: g2}
+            exp_annotations:
+              summary: g2 cannot reach the parent. It accepts no change, and knows no flow's health.

@@ -19,6 +19,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.io.JsonFiles;
 import io.bulkhead.model.network.NetworkFile;
+import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.PortAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -130,6 +131,13 @@ final class DeploymentIT {
                     replica + " has accepted it after a restart",
                     () -> servers.readMonitoring(replica, "/metrics")
                             .contains("bulkhead_connections{peer=\"switch\"} 3.0"));
+            try (Credentials credentials = servers.deployment
+                    .getProcess(ProcessNames.getSwitchesName("east"))
+                    .loadCredentials()) {
+                assertThat(servers.readMonitoring(replica, "/metrics"))
+                        .contains("bulkhead_switch_certificate_expiry_timestamp_seconds "
+                                + (double) credentials.getExpiryTime().getEpochSecond());
+            }
         }
         assertThat(installFlow(createFlow("control", "rtu", 20_000))
                         .paths()

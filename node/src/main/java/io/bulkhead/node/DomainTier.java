@@ -33,6 +33,7 @@ final class DomainTier implements Tier {
 
     private final DomainFactory factory;
     private final SwitchDriver switches;
+    private final OpenFlowServer switchServer;
     private final Uplink parents;
     private final PeerRouter<InteriorRequest, InteriorReply> gateways = new PeerRouter<>(message -> false, name -> {});
     private final boolean sharesInterior;
@@ -53,7 +54,7 @@ final class DomainTier implements Tier {
                     config.group());
         }
         SslContext context = credentials.createOpenFlowContext();
-        OpenFlowServer.start(
+        switchServer = OpenFlowServer.start(
                 transport.createServerBootstrap(),
                 config.getListenAddress(Service.OPENFLOW).toSocketAddress(),
                 new OpenFlowServer.Tls(
@@ -111,5 +112,9 @@ final class DomainTier implements Tier {
     public void collectMetrics(ObjDoubleConsumer<String> collector) {
         collector.accept("bulkhead_connections{peer=\"parent\"}", parents.getConnectionCount());
         collector.accept("bulkhead_connections{peer=\"switch\"}", switches.getConnectedSwitchCount());
+        switchServer
+                .findCertificateExpiry()
+                .ifPresent(expiry -> collector.accept(
+                        "bulkhead_switch_certificate_expiry_timestamp_seconds", (double) expiry.getEpochSecond()));
     }
 }

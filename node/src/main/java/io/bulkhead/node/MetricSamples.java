@@ -6,8 +6,12 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Properties;
 import java.util.function.ObjDoubleConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,9 +20,20 @@ import java.util.regex.Pattern;
 final class MetricSamples implements ObjDoubleConsumer<String> {
     private static final String COUNTER_SUFFIX = "_total";
     private static final Pattern LABEL = Pattern.compile("(\\w+)=\"([^\"]*)\"");
+    private static final Properties HELP_TEXTS = readHelpTexts();
 
     private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
     private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
+
+    private static Properties readHelpTexts() {
+        try (InputStream input = MetricSamples.class.getResourceAsStream("metric-help.properties")) {
+            Properties texts = new Properties();
+            texts.load(input);
+            return texts;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     @Override
     public void accept(String series, double value) {
@@ -30,13 +45,16 @@ final class MetricSamples implements ObjDoubleConsumer<String> {
         }
         if (name.endsWith(COUNTER_SUFFIX)) {
             String baseName = name.substring(0, name.length() - COUNTER_SUFFIX.length());
-            counters.computeIfAbsent(name, unused -> CounterSnapshot.builder().name(baseName))
+            counters.computeIfAbsent(
+                            name,
+                            unused -> CounterSnapshot.builder().name(baseName).help(HELP_TEXTS.getProperty(name)))
                     .dataPoint(CounterDataPointSnapshot.builder()
                             .labels(labels.build())
                             .value(value)
                             .build());
         } else {
-            gauges.computeIfAbsent(name, unused -> GaugeSnapshot.builder().name(name))
+            gauges.computeIfAbsent(
+                            name, unused -> GaugeSnapshot.builder().name(name).help(HELP_TEXTS.getProperty(name)))
                     .dataPoint(GaugeDataPointSnapshot.builder()
                             .labels(labels.build())
                             .value(value)

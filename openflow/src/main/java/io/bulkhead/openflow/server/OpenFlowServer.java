@@ -16,7 +16,11 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -93,6 +97,15 @@ public final class OpenFlowServer implements AutoCloseable {
 
     public InetSocketAddress getAddress() {
         return (InetSocketAddress) serverChannel.localAddress();
+    }
+
+    /** Returns when the first certificate of the connected switches expires. Any thread may call it. */
+    public Optional<Instant> findCertificateExpiry() {
+        return channels.stream()
+                .map(channel ->
+                        channel.attr(SwitchConnection.CERTIFICATE_EXPIRY).get())
+                .filter(Objects::nonNull)
+                .min(Comparator.naturalOrder());
     }
 
     /** Closes every connection. The switches keep their rules. */

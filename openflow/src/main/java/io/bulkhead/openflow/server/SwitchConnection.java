@@ -11,7 +11,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.AttributeKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -26,6 +28,10 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which ends the session.
 final class SwitchConnection extends SimpleChannelInboundHandler<MessageDecoder.Batch> implements SwitchChannel {
     private static final Logger LOGGER = LoggerFactory.getLogger(SwitchConnection.class);
+
+    /** Set once the switch is authenticated. */
+    static final AttributeKey<Instant> CERTIFICATE_EXPIRY =
+            AttributeKey.valueOf(SwitchConnection.class, "certificateExpiry");
 
     /** Reading pauses while this many batches wait for the driver's thread. */
     private static final int MAX_QUEUED_BATCH_COUNT = 64;
@@ -79,6 +85,7 @@ final class SwitchConnection extends SimpleChannelInboundHandler<MessageDecoder.
                         certificate.getSubjectX500Principal() + " is not a switch of this domain");
             }
             isAuthenticated = true;
+            channel.attr(CERTIFICATE_EXPIRY).set(certificate.getNotAfter().toInstant());
             driverExecutor.execute(() -> session = driver.openSession(this));
         }
     }
