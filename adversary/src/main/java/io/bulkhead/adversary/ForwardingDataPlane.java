@@ -117,13 +117,13 @@ public class ForwardingDataPlane implements DataPlane {
     }
 
     @Override
-    public boolean sendLinkToken(int switchNumber, int switchPort, long nonce) {
-        return delegate.sendLinkToken(switchNumber, switchPort, nonce);
+    public boolean sendLinkToken(int switchNumber, int switchPort, long nonce, int frameLength) {
+        return delegate.sendLinkToken(switchNumber, switchPort, nonce, frameLength);
     }
 
     @Override
-    public boolean sendLoopbackToken(int switchNumber, int switchPort, long nonce) {
-        return delegate.sendLoopbackToken(switchNumber, switchPort, nonce);
+    public boolean sendLoopbackToken(int switchNumber, int switchPort, long nonce, int frameLength) {
+        return delegate.sendLoopbackToken(switchNumber, switchPort, nonce, frameLength);
     }
 
     @Override

@@ -32,6 +32,9 @@ public interface DataPlane {
     /** Stands for no round of counters. */
     long UNKNOWN_ROUND = 0;
 
+    /** The least length of a token's frame, in bytes. */
+    int SMALL_TOKEN_LENGTH = 60;
+
     /**
      * How a packet starts a leg.
      *
@@ -170,11 +173,11 @@ public interface DataPlane {
      */
     boolean pingSwitch(int switchNumber, Runnable onReply);
 
-    /** Sends {@code nonce} out of an interior port, to {@link Listener#onLinkToken}. Returns whether it was sent. */
-    boolean sendLinkToken(int switchNumber, int switchPort, long nonce);
+    /** Sends {@code nonce} out of a port, to {@link Listener#onLinkToken} at the link's other end. Returns whether it was sent. */
+    boolean sendLinkToken(int switchNumber, int switchPort, long nonce, int frameLength);
 
     /** As {@link #sendLinkToken}, but the tables of the next switch return the token to the port that sent it. */
-    boolean sendLoopbackToken(int switchNumber, int switchPort, long nonce);
+    boolean sendLoopbackToken(int switchNumber, int switchPort, long nonce, int frameLength);
 
     /** Injects a link token into the switch's tables, as if it had arrived at an interior port. It crosses no link. */
     void sendLocalToken(int switchNumber, int switchPort, long nonce);
@@ -185,9 +188,17 @@ public interface DataPlane {
     /**
      * The packet and byte counts of one port. A count that the switch does not keep is negative.
      *
+     * @param receiveDropCount the received frames that were dropped or had errors, as far as the switch counts them
      * @param ageNs the time since the port's creation, on the switch's clock
      */
-    record PortCounters(int port, long receivedCount, long sentCount, long sentByteCount, long ageNs) {}
+    record PortCounters(
+            int port,
+            long receivedCount,
+            long sentCount,
+            long sentByteCount,
+            long receiveDropCount,
+            long sendDropCount,
+            long ageNs) {}
 
     /**
      * How a synchronized switch differed from the desired state.
@@ -249,11 +260,19 @@ public interface DataPlane {
 
         void onPortStatus(int switchNumber, int switchPort, boolean isUp);
 
+        /**
+         * Each report of a port, before any echo has confirmed it for {@link #onPortStatus}.
+         *
+         * @param isOutage it was up before
+         * @param speedKbps 0 if the switch does not know it
+         */
+        default void onPortReported(int switchNumber, int switchPort, boolean isUp, boolean isOutage, long speedKbps) {}
+
         void onNeighbourMessage(int boundaryPort, byte[] payload);
 
         void onProbe(long nonce);
 
-        /** A token of {@link #sendLinkToken} has arrived at this interior port. */
+        /** A token of {@link #sendLinkToken} has arrived at this port. */
         default void onLinkToken(int switchNumber, int switchPort, long nonce) {}
 
         /** A host has sent a fragmented datagram. It belongs to the first of {@code matches} that a flow has, if any. */

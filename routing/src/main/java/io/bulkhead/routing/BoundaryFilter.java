@@ -57,6 +57,7 @@ public final class BoundaryFilter {
             boolean isAtA = link.getDomainA() == childNumber;
             if (isAtA || link.getDomainB() == childNumber) {
                 ChildBoundary.Port.Builder port = boundary.addPortsBuilder()
+                        .setLineRateKbps(link.getCapacityKbps())
                         .setNumber(link.getNumber())
                         .setCapacityKbps(topology.getCapacityKbps(2 * link.getNumber()));
                 if (isAtA ? link.hasSiteA() : link.hasSiteB()) {

@@ -20,7 +20,6 @@ class UnreportedCutTest {
 
     /** Without BFD, the ports of a link that drops all frames stay live. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowOnACutLinkWithoutBfdIsNotOk() {
         checkState(!isOkAfterCut(true));
 

@@ -54,7 +54,7 @@ final class ParentClient implements Uplink.Child {
         this.hops = hops;
         this.flows = flows;
         this.processor = processor;
-        findings = new FindingReporter(context, flows);
+        findings = new FindingReporter(context, hops, flows);
         cuts = new CutReporter(context.interior);
         uplink = new Uplink(context.environment, this);
         probeReportLimit = new TokenBucket(PROBE_REPORT_BURST_COUNT, PROBE_REPORT_INTERVAL_NS);
@@ -91,6 +91,7 @@ final class ParentClient implements Uplink.Child {
     @Override
     public void onWelcome(Welcome welcome) {
         context.interior.portLoads.setCapacities(welcome.getBoundary());
+        context.linkVerifier.ports.setLineRates(welcome.getBoundary());
     }
 
     @Override

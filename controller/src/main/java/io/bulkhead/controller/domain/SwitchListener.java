@@ -83,6 +83,11 @@ final class SwitchListener implements DataPlane.Listener {
     }
 
     @Override
+    public void onPortReported(int switchNumber, int switchPort, boolean isUp, boolean isOutage, long speedKbps) {
+        context.linkVerifier.ports.recordState(switchNumber, switchPort, isUp, isOutage, speedKbps);
+    }
+
+    @Override
     public void onNeighbourMessage(int boundaryPort, byte[] payload) {
         long nowNs = context.environment.getTimeNs();
         NeighbourMessage message = context.neighbours.receiveFrame(boundaryPort, payload);
@@ -98,7 +103,7 @@ final class SwitchListener implements DataPlane.Listener {
 
     @Override
     public void onTablesAudited(int switchNumber, DataPlane.AuditResult result) {
-        context.switchFindings.recordAudit(switchNumber, result, context.environment.getTimeNs());
+        context.switchFindings.recordAudit(switchNumber, result, flows, context.environment.getTimeNs());
     }
 
     @Override

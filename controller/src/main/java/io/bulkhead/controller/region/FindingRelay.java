@@ -2,6 +2,7 @@ package io.bulkhead.controller.region;
 
 import io.bulkhead.allocation.RegionLeg;
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.LinkFaults;
 import io.bulkhead.controller.parent.detection.ChildFindings;
 import io.bulkhead.controller.parent.detection.FindingTracker;
 import io.bulkhead.controller.parent.state.Flow;
@@ -54,7 +55,12 @@ final class FindingRelay {
         Findings.Builder findings = Findings.newBuilder();
         Map<FlowHealth, FlowFinding.Builder> flowsByHealth = new LinkedHashMap<>();
         Map<Long, ImpairedLeg> legsById = new TreeMap<>();
-        boolean hasImpairedLegs = false;
+        LinkFaults linkFaults = context.trust().getLinkFaults();
+        findings.setHasFaultyLinks(linkFaults.hasFaults());
+        linkFaults.getFindings().values().stream()
+                .filter(finding -> context.topology().isOuterLink(finding.getNumber()))
+                .forEach(findings::addPorts);
+        boolean hasImpairedLegs = !linkFaults.getFindings().isEmpty();
         for (Child child : context.children().getAll()) {
             ChildFindings childFindings = tracker.findChildFindings(child.number);
             hasImpairedLegs |= tracker.isSilent(child.number);

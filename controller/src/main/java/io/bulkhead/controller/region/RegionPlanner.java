@@ -249,7 +249,12 @@ final class RegionPlanner {
         if (request.reserve.getRequest().getAdmitsLastResorts()) {
             request.negotiation.rankLastResorts(context.trust().rankLastResorts());
         }
-        request.negotiation.avoidLinks(request.confinement.avoidedLinks());
+        request.negotiation.avoidLinks(context.trust()
+                .getLinkFaults()
+                .addAvoidedLinks(
+                        request.confinement.avoidedLinks(),
+                        request.reserve.getAvoidsFaultyLinks(),
+                        request.reserve.getExcludesImpairedLinks()));
         queueSearch(request);
     }
 
@@ -480,6 +485,7 @@ final class RegionPlanner {
                 .setIsPinned(request.reserve.getIsPinned())
                 .addAllPinnedLegIds(request.confinement.childLegIds())
                 .setExcludesImpairedLinks(request.reserve.getExcludesImpairedLinks())
+                .setAvoidsFaultyLinks(request.reserve.getAvoidsFaultyLinks())
                 .setRank(request.reserve.getRank());
         request.round = context.rounds()
                 .beginRound(template, ask.requests(), (round, lastDomain) -> onAnswered(request, round), nowNs);

@@ -149,12 +149,12 @@ final class FakeDataPlane implements DataPlane {
     }
 
     @Override
-    public boolean sendLinkToken(int switchNumber, int switchPort, long nonce) {
+    public boolean sendLinkToken(int switchNumber, int switchPort, long nonce, int frameLength) {
         return false;
     }
 
     @Override
-    public boolean sendLoopbackToken(int switchNumber, int switchPort, long nonce) {
+    public boolean sendLoopbackToken(int switchNumber, int switchPort, long nonce, int frameLength) {
         return false;
     }
 

@@ -119,13 +119,13 @@ public final class Frames {
                 .array();
     }
 
-    /** A token is a probe with a label that no boundary port admits, so it neither leaves nor enters a domain. */
-    public static byte[] encodeLinkToken(long nonce) {
-        return encodeProbe(LINK_TOKEN_LABEL, nonce);
+    /** A token is a probe with a label that no boundary port admits, so it crosses one link. */
+    public static byte[] encodeLinkToken(long nonce, int frameLength) {
+        return Arrays.copyOf(encodeProbe(LINK_TOKEN_LABEL, nonce), frameLength);
     }
 
-    public static byte[] encodeLoopbackToken(long nonce) {
-        return encodeProbe(LOOPBACK_TOKEN_LABEL, nonce);
+    public static byte[] encodeLoopbackToken(long nonce, int frameLength) {
+        return Arrays.copyOf(encodeProbe(LOOPBACK_TOKEN_LABEL, nonce), frameLength);
     }
 
     /** {@code probe} must have a nonce. */

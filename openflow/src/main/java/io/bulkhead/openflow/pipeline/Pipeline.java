@@ -316,7 +316,7 @@ final class Pipeline {
         entries.accept(matchPort(OVERRIDE_PRIORITY, port, MPLS)
                 .match(Field.MPLS_TC, Frames.PROBE_TRAFFIC_CLASS)
                 .goToTable(HOP_TABLE));
-        // A link token arrives here only through a wrong cable.
+        // The neighbour's link tokens, and those that a wrong cable leads here.
         entries.accept(matchPort(OVERRIDE_PRIORITY + 1, port, MPLS)
                 .match(Field.MPLS_LABEL, Frames.LINK_TOKEN_LABEL)
                 .applyMeter(MeterMods.getMeterId(neighbourMeter))

@@ -262,22 +262,23 @@ final class DomainDataPlane implements DataPlane {
     }
 
     @Override
-    public boolean sendLinkToken(int switchNumber, int switchPort, long nonce) {
+    public boolean sendLinkToken(int switchNumber, int switchPort, long nonce, int frameLength) {
         ManagedSwitch managedSwitch = switches.get(switchNumber);
-        return managedSwitch != null && managedSwitch.sendFrame(switchPort, Frames.encodeLinkToken(nonce));
+        return managedSwitch != null && managedSwitch.sendFrame(switchPort, Frames.encodeLinkToken(nonce, frameLength));
     }
 
     @Override
-    public boolean sendLoopbackToken(int switchNumber, int switchPort, long nonce) {
+    public boolean sendLoopbackToken(int switchNumber, int switchPort, long nonce, int frameLength) {
         ManagedSwitch managedSwitch = switches.get(switchNumber);
-        return managedSwitch != null && managedSwitch.sendFrame(switchPort, Frames.encodeLoopbackToken(nonce));
+        return managedSwitch != null
+                && managedSwitch.sendFrame(switchPort, Frames.encodeLoopbackToken(nonce, frameLength));
     }
 
     @Override
     public void sendLocalToken(int switchNumber, int switchPort, long nonce) {
         ManagedSwitch managedSwitch = switches.get(switchNumber);
         if (managedSwitch != null) {
-            managedSwitch.injectFrame(switchPort, Frames.encodeLinkToken(nonce));
+            managedSwitch.injectFrame(switchPort, Frames.encodeLinkToken(nonce, SMALL_TOKEN_LENGTH));
         }
     }
 

@@ -413,7 +413,7 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     private void finishRead(TableRead actual) {
-        monitor.reportPorts(getSession(), actual.upPorts);
+        monitor.reportPorts(getSession(), actual.ports);
         // The listener hears how each read ends, even for the same reason as before.
         unavailableReason = "";
         if (term.listener().onTablesRead(switchNumber, () -> tables.decodeRules(actual.entries, actual.meters))) {
@@ -436,7 +436,7 @@ final class ManagedSwitch implements SessionHandler {
 
     /** The repair is a synchronization, which also finds out whether a later leader made the changes. */
     private void finishAudit(TableRead actual) {
-        monitor.reportPorts(getSession(), actual.upPorts);
+        monitor.reportPorts(getSession(), actual.ports);
         if (auditor.finishAudit(isAuditable(), !hasStaleSegments)) {
             startSynchronization();
         }
@@ -493,7 +493,7 @@ final class ManagedSwitch implements SessionHandler {
         if (currentRead != null) {
             currentRead.updatePort(port);
         }
-        monitor.reportPort(getSession(), port.number(), port.isUp());
+        monitor.reportPort(getSession(), port);
     }
 
     private void onError(SwitchError error) {

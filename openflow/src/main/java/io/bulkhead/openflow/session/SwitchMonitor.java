@@ -9,6 +9,7 @@ import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.wire.PacketMessages;
+import io.bulkhead.openflow.wire.PortState;
 import io.bulkhead.openflow.wire.PortStatistics;
 import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -36,6 +37,10 @@ final class SwitchMonitor {
     private final Int2LongMap echoDeadlines = new Int2LongOpenHashMap();
 
     private final IntSet downPorts = new IntOpenHashSet();
+
+    /** By the latest report, confirmed or not. */
+    private final IntSet upPorts = new IntOpenHashSet();
+
     private @Nullable SwitchSession echoSession;
     private long tickCount;
 
@@ -52,9 +57,9 @@ final class SwitchMonitor {
     }
 
     /** Reports every port of the inventory. One that the switch lacks is down. */
-    void reportPorts(SwitchSession session, IntSet upPorts) {
+    void reportPorts(SwitchSession session, Int2ObjectMap<PortState> ports) {
         for (int port : layout.getPorts()) {
-            reportPort(session, port, upPorts.contains(port));
+            reportPort(session, ports.getOrDefault(port, PortState.createAbsent(port)));
         }
     }
 
@@ -62,11 +67,15 @@ final class SwitchMonitor {
      * A stalled connection or process can deliver a loss of signal long after its repair. So a loss is reported only if no
      * repair has arrived before the reply to an echo request.
      */
-    void reportPort(SwitchSession session, int number, boolean isUp) {
+    void reportPort(SwitchSession session, PortState port) {
+        int number = port.number();
         if (!layout.getPorts().contains(number)) {
             return;
         }
-        if (isUp) {
+        boolean isOutage = !port.isUp() && upPorts.remove(number);
+        listener.onPortReported(layout.getEntry().getNumber(), number, port.isUp(), isOutage, port.speedKbps());
+        if (port.isUp()) {
+            upPorts.add(number);
             echoDeadlines.remove(number);
             reportStatus(number, true);
         } else if (downPorts.contains(number)) {

@@ -4,8 +4,8 @@ import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.PortState;
 import io.bulkhead.openflow.wire.Wire;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,7 +18,7 @@ final class TableRead {
     final List<byte[]> meters = new ArrayList<>();
 
     /** The switch's messages are in order, so a port's last description or status is the newest. */
-    final IntSet upPorts = new IntOpenHashSet();
+    final Int2ObjectMap<PortState> ports = new Int2ObjectOpenHashMap<>();
 
     private final long flowXid;
     private final long meterXid;
@@ -57,11 +57,7 @@ final class TableRead {
     }
 
     void updatePort(PortState port) {
-        if (port.isUp()) {
-            upPorts.add(port.number());
-        } else {
-            upPorts.remove(port.number());
-        }
+        ports.put(port.number(), port);
     }
 
     boolean isComplete() {
@@ -69,6 +65,6 @@ final class TableRead {
     }
 
     boolean isOversized() {
-        return entries.size() + meters.size() + upPorts.size() > MAX_ITEM_COUNT;
+        return entries.size() + meters.size() + ports.size() > MAX_ITEM_COUNT;
     }
 }

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
  * What a switch reports of one port. A port status starts every switchover, and loading openflowj's classes for the
  * first one would delay it by milliseconds.
  */
-public record PortState(int number, boolean isUp) {
+public record PortState(int number, boolean isUp, long speedKbps) {
     private static final int REASON_OFFSET = 8;
     private static final int DELETE_REASON = 1;
     private static final int STATUS_PORT_OFFSET = 16;
@@ -14,6 +14,7 @@ public record PortState(int number, boolean isUp) {
     // The layout of an ofp_port.
     private static final int CONFIG_OFFSET = 32;
     private static final int STATE_OFFSET = 36;
+    private static final int SPEED_OFFSET = 56;
     private static final int PORT_LENGTH = 64;
     private static final long PORT_DOWN_FLAG = 1;
     private static final long NO_RECEIVE_FLAG = 4;
@@ -21,10 +22,14 @@ public record PortState(int number, boolean isUp) {
     private static final long LINK_DOWN_FLAG = 1;
     private static final long LIVE_FLAG = 4;
 
+    public static PortState createAbsent(int number) {
+        return new PortState(number, false, 0);
+    }
+
     /** A deleted port is down. */
     public static PortState readStatus(byte[] portStatus) {
         PortState port = readPort(portStatus, STATUS_PORT_OFFSET);
-        return portStatus[REASON_OFFSET] == DELETE_REASON ? new PortState(port.number, false) : port;
+        return portStatus[REASON_OFFSET] == DELETE_REASON ? createAbsent(port.number) : port;
     }
 
     /** Passes the ports in one part of a port description reply to {@code consumer}. */
@@ -41,6 +46,6 @@ public record PortState(int number, boolean isUp) {
                 (Wire.readU32(message, offset + CONFIG_OFFSET) & (PORT_DOWN_FLAG | NO_RECEIVE_FLAG | NO_FORWARD_FLAG))
                                 == 0
                         && (Wire.readU32(message, offset + STATE_OFFSET) & (LINK_DOWN_FLAG | LIVE_FLAG)) == LIVE_FLAG;
-        return new PortState((int) Wire.readU32(message, offset), isUp);
+        return new PortState((int) Wire.readU32(message, offset), isUp, Wire.readU32(message, offset + SPEED_OFFSET));
     }
 }

@@ -7,6 +7,7 @@ import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.softswitch.core.ControllerSession;
 import io.bulkhead.softswitch.core.OpenFlowSwitch;
+import io.bulkhead.softswitch.core.Port;
 import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.core.SwitchOutput;
 import io.bulkhead.softswitch.pipeline.Messages;
@@ -124,6 +125,10 @@ public final class SwitchNode {
                 session, Messages.encode(Messages.FACTORY.buildHello().build()), nowNs);
         core.receiveMessage(session, Messages.encode(message), nowNs);
         core.disconnect(session);
+    }
+
+    public Port getPort(int number) {
+        return core.getPort(number);
     }
 
     public SwitchTables getTables() {

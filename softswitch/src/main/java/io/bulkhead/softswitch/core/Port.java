@@ -16,10 +16,11 @@ public final class Port {
 
     private final int index;
     private final int number;
-    private final long speedKbps;
+    private long speedKbps;
     boolean isUp = true;
     long receivedPacketCount;
     long receivedByteCount;
+    private long receiveDropCount;
     long transmittedPacketCount;
     long transmittedByteCount;
     private long queuedPacketCount;
@@ -28,7 +29,17 @@ public final class Port {
     Port(int index, int number, long speedKbps) {
         this.index = index;
         this.number = number;
-        this.speedKbps = Math.min(speedKbps, MAX_SPEED_KBPS);
+        setSpeedKbps(speedKbps);
+    }
+
+    /** Sets the speed that the port's description has. */
+    public void setSpeedKbps(long newSpeedKbps) {
+        speedKbps = Math.min(newSpeedKbps, MAX_SPEED_KBPS);
+    }
+
+    /** Counts a frame that arrived, and did not reach the tables. */
+    public void addReceiveDrop() {
+        receiveDropCount++;
     }
 
     /** Returns the number of ports that were added to the switch before this one. */
@@ -53,6 +64,7 @@ public final class Port {
     void resetCounters() {
         receivedPacketCount = 0;
         receivedByteCount = 0;
+        receiveDropCount = 0;
         transmittedPacketCount = queuedPacketCount;
         transmittedByteCount = queuedByteCount;
     }
@@ -75,6 +87,7 @@ public final class Port {
                 .setPortNo(OFPort.of(number))
                 .setRxPackets(U64.of(receivedPacketCount))
                 .setRxBytes(U64.of(receivedByteCount))
+                .setRxDropped(U64.of(receiveDropCount))
                 .setTxPackets(U64.of(transmittedPacketCount - queuedPacketCount))
                 .setTxBytes(U64.of(transmittedByteCount - queuedByteCount))
                 .build();

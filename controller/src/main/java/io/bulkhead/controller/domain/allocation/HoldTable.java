@@ -92,7 +92,8 @@ public final class HoldTable {
             return createRejection(false).answer();
         }
         LegOffer offer = plan.runSearch(
-                router -> router.answerRequest(reserve.getRequest(), null, null, plan::findLeg), HoldTable::isComplete);
+                router -> router.answerRequest(reserve.getRequest(), null, null, plan::findLeg),
+                result -> reserve.getAvoidsFaultyLinks() || isComplete(result));
         for (Leg leg : offer.legs()) {
             if (!plan.isTrial && !admission.hasRoomForPlans(leg)) {
                 return LegAnswer.newBuilder()
@@ -169,7 +170,8 @@ public final class HoldTable {
                             flow == null ? null : flow.getReservations(),
                             reverse == null ? null : reverse.getReservations(),
                             legFinder),
-                    offer -> reserve.getExcludesImpairedLinks() || isComplete(offer));
+                    HoldTable::isComplete,
+                    reserve);
         } catch (RuntimeException e) {
             // A search changes no state, so the other flows of the batch can go on.
             LOGGER.error("Cannot answer the Reserve of flow_key {}", reserve.getFlowKey(), e);

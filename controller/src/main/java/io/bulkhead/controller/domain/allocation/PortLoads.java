@@ -138,6 +138,10 @@ public final class PortLoads {
         }
     }
 
+    public long getReservedKbps(int port) {
+        return getLoad(port).reservedKbps;
+    }
+
     public boolean hasStalePaths(int port) {
         return getLoad(port).stalePathCount > 0;
     }

@@ -53,7 +53,7 @@ public final class IngressFlow {
     public long key;
 
     final FlowMatch match;
-    final AccessPort source;
+    public final AccessPort source;
 
     /** Null if the destination is in another domain. */
     public final @Nullable AccessPort destination;

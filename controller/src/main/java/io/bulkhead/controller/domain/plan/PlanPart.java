@@ -107,9 +107,9 @@ public final class PlanPart {
             isRouterCurrent = true;
             updateRouter(router, new BitSet());
             unimpairedRouter = null;
-            if (interior.hasImpairedLinks()) {
+            if (interior.hasFaultyLinks()) {
                 unimpairedRouter = new InteriorRouter(interior.graph, router);
-                updateRouter(unimpairedRouter, interior.copyImpairedLinks());
+                updateRouter(unimpairedRouter, interior.copyFaultyLinks());
             }
         }
         router.getLedger().followBase(interior.router.getLedger());

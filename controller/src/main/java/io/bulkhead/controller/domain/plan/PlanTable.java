@@ -203,9 +203,9 @@ public final class PlanTable {
         risks.rankRisks(nowNs);
         if (isNetworkChanged || context.admission.hasShortage()) {
             isNetworkChanged = false;
-            BitSet newlyImpairedLinks = context.interior.copyImpairedLinks();
+            BitSet newlyImpairedLinks = context.interior.copyFaultyLinks();
             newlyImpairedLinks.andNot(reviewedImpairedLinks);
-            reviewedImpairedLinks = context.interior.copyImpairedLinks();
+            reviewedImpairedLinks = context.interior.copyFaultyLinks();
             Predicate<Leg> isValid = leg -> isUsable(leg)
                     && (newlyImpairedLinks.isEmpty()
                             || Arrays.stream(leg.getLinks()).noneMatch(link -> newlyImpairedLinks.get(link >> 1)));

@@ -7,6 +7,7 @@ import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.protocol.Reserve;
 import io.bulkhead.routing.CapacityLedger;
 import io.bulkhead.routing.InteriorGraph;
 import io.bulkhead.routing.InteriorRouter;
@@ -45,6 +46,12 @@ public final class Interior {
     private final InteriorRouter unimpairedRouter;
 
     private final BitSet impairedLinks = new BitSet();
+    /** As {@link #unimpairedRouter}, without the {@link #faultyLinks}. */
+    private final InteriorRouter faultlessRouter;
+
+    /** The impaired links, and those that flows need not leave. */
+    private final BitSet faultyLinks = new BitSet();
+
     private BitSet drainedLinks = new BitSet();
     private BitSet drainedSwitches = new BitSet();
     private long reservedKbps;
@@ -57,6 +64,7 @@ public final class Interior {
         graph = new InteriorGraph(inventory);
         router = new InteriorRouter(graph);
         unimpairedRouter = new InteriorRouter(graph, router);
+        faultlessRouter = new InteriorRouter(graph, router);
         network = new NetworkState(inventory, graph.getLinkCount(), settings.connectTimeoutNs());
         portLoads = new PortLoads(inventory, network);
         linkPorts = new int[2 * graph.getLinkCount()];
@@ -106,25 +114,51 @@ public final class Interior {
         network.markChanged();
     }
 
-    /** A lossy, slow or unverified link is a last resort for new legs. The legs on it go on forwarding. */
-    public void setLinkImpaired(int linkNumber, boolean isImpaired) {
-        if (impairedLinks.get(linkNumber) != isImpaired) {
+    /**
+     * Makes a link a last resort for new legs, or ends that. The legs on it go on forwarding.
+     *
+     * @param isImpaired flows leave it, and take no other such link instead
+     * @param isFaulty it flaps, drops some frames or has a slow port, which is still better than an impaired link
+     */
+    public void setLinkFaults(int linkNumber, boolean isImpaired, boolean isFaulty) {
+        if (impairedLinks.get(linkNumber) != isImpaired || faultyLinks.get(linkNumber) != (isImpaired || isFaulty)) {
             impairedLinks.set(linkNumber, isImpaired);
+            faultyLinks.set(linkNumber, isImpaired || isFaulty);
             network.markChanged();
         }
     }
 
-    public boolean hasImpairedLinks() {
-        return !impairedLinks.isEmpty();
+    /** Includes the impaired links. */
+    public boolean hasFaultyLinks() {
+        return !faultyLinks.isEmpty();
     }
 
-    public BitSet copyImpairedLinks() {
-        return (BitSet) impairedLinks.clone();
+    public BitSet copyFaultyLinks() {
+        return (BitSet) faultyLinks.clone();
     }
 
-    /** Runs {@code search} without the impaired links, and again with them unless its result {@code isFinal}. */
-    public <T> T runSearch(Function<InteriorRouter, T> search, Predicate<T> isFinal) {
-        return runSearch(hasImpairedLinks() ? unimpairedRouter : null, router, search, isFinal);
+    public <T> T runSearch(Function<InteriorRouter, T> search, Predicate<T> isComplete) {
+        return runSearch(search, isComplete, Reserve.getDefaultInstance());
+    }
+
+    /**
+     * Runs {@code search} without the faulty links, then without the impaired ones, and then with all, until a result
+     * {@code isComplete} or {@code reserve} admits no further links.
+     */
+    public <T> T runSearch(Function<InteriorRouter, T> search, Predicate<T> isComplete, Reserve reserve) {
+        boolean avoidsFaultyLinks = reserve.getAvoidsFaultyLinks();
+        if (faultyLinks.isEmpty()) {
+            return search.apply(router);
+        }
+        T result = search.apply(faultlessRouter);
+        if (!isComplete.test(result) && !avoidsFaultyLinks && !faultyLinks.equals(impairedLinks)) {
+            result = search.apply(impairedLinks.isEmpty() ? router : unimpairedRouter);
+        }
+        boolean isFinal = isComplete.test(result)
+                || avoidsFaultyLinks
+                || reserve.getExcludesImpairedLinks()
+                || impairedLinks.isEmpty();
+        return isFinal ? result : search.apply(router);
     }
 
     public static <T> T runSearch(
@@ -143,7 +177,11 @@ public final class Interior {
 
     /** Copies the network's state to the domain's own routers, and returns whether any element became usable. */
     public boolean updateRouters() {
-        if (hasImpairedLinks()) {
+        if (!faultyLinks.isEmpty()) {
+            updateRouter(faultlessRouter);
+            faultyLinks.stream().forEach(link -> faultlessRouter.setLinkUsable(link, false));
+        }
+        if (!impairedLinks.isEmpty()) {
             updateRouter(unimpairedRouter);
             impairedLinks.stream().forEach(link -> unimpairedRouter.setLinkUsable(link, false));
         }
@@ -256,6 +294,10 @@ public final class Interior {
             }
         }
         return leg.hasExitPort() && network.isPortClosed(leg.getExitPort());
+    }
+
+    public long getReservedKbps(int directedLink) {
+        return graph.getCapacityKbps(directedLink) - router.getLedger().getResidualKbps(directedLink);
     }
 
     /** Returns the sum of the reservations on all directed links. */

@@ -40,6 +40,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -74,6 +75,11 @@ public final class HopTable {
 
         public long getReservedKbps() {
             return hop.getIsDormant() ? 0 : QueueModel.getReservedKbps(hop.getRateKbps(), getFlowLimits(hop));
+        }
+
+        /** Requires a leg without an exit port. */
+        public int getEndpoint() {
+            return hop.getEndpoint();
         }
 
         public Leg getLeg() {
@@ -534,6 +540,10 @@ public final class HopTable {
                 hello.getReportBuilder().addUnconfirmedRoutes(installed.route.label);
             }
         }
+    }
+
+    public Collection<InstalledHop> getHops() {
+        return hops.values();
     }
 
     public int getHopCount() {

@@ -8,10 +8,12 @@ import io.bulkhead.controller.domain.state.NetworkState;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.model.network.LinkCapacities;
 import io.bulkhead.protocol.AlarmLimits;
 import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.ChildAlarms;
 import io.bulkhead.protocol.InteriorAlarm;
+import io.bulkhead.routing.CapacityLedger;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -34,6 +36,15 @@ public final class DomainAlarms {
         INTERIOR_LINK_MISCABLED("interior links that join other ports than the inventory names"),
         INTERIOR_LINK_LOSSY("interior links that lose packets"),
         INTERIOR_LINK_SLOW("interior links whose latency exceeds the inventory's"),
+        INTERIOR_LINK_OVERCOMMITTED("interior links whose reservations leave too little for labels and framing"),
+        INTERIOR_LINK_UNVERIFIED("interior links whose tokens are missing"),
+        INTERIOR_LINK_FLAPPING("interior links that keep failing"),
+        INTERIOR_LINK_MTU_TOO_SMALL("interior links that pass no frames of full size"),
+        INTERIOR_LINK_SPEED_TOO_LOW("interior links with a port that is slower than their capacity"),
+        INTERIOR_LINK_DROPPING_FRAMES("interior links with a port that counts drops or errors"),
+        ACCESS_PORT_FLAPPING("endpoints whose access port keeps failing"),
+        ACCESS_PORT_SPEED_TOO_LOW("endpoints whose access port is slower than their flows' bandwidth"),
+        ACCESS_PORT_DROPPING_FRAMES("endpoints whose access port counts drops or errors"),
         HOP_LIMIT_REACHED("domains whose heap holds no further route"),
         ACCESS_PORT_DOWN("endpoints whose access port is down");
 
@@ -60,6 +71,7 @@ public final class DomainAlarms {
         elementHash = Hashing.sipHash24(~secret, secret);
         addSwitchAlarms(context);
         addLinkAlarms(context);
+        context.linkVerifier.ports.getFaultyPorts().forEach(this::addPortAlarms);
         if (!context.switchResources.hasHeapForHops(1)) {
             addAlarm(Kind.HOP_LIMIT_REACHED, context.interior.inventory.getId(), "its heap holds no further route");
         }
@@ -103,6 +115,16 @@ public final class DomainAlarms {
             if (network.isLinkDown(link.getNumber())) {
                 addAlarm(Kind.INTERIOR_LINK_DOWN, link.getId(), "is down");
             }
+            CapacityLedger ledger = context.interior.router.getLedger();
+            long reservedKbps = LinkCapacities.getReservableKbps(link)
+                    - Math.min(
+                            ledger.getResidualKbps(2 * link.getNumber()),
+                            ledger.getResidualKbps(2 * link.getNumber() + 1));
+            if (LinkCapacities.isOvercommitted(link, reservedKbps)) {
+                String detail =
+                        LinkCapacities.describeOvercommitment(link.hasReservableKbps(), link.getReservableKbps());
+                addAlarm(Kind.INTERIOR_LINK_OVERCOMMITTED, link.getId(), detail);
+            }
         }
         for (LinkDirection direction : context.linkVerifier.getDirections()) {
             if (direction.isMiscabled) {
@@ -113,11 +135,24 @@ public final class DomainAlarms {
         }
     }
 
+    /** The parent raises those of boundary links, from the findings. */
+    private void addPortAlarms(PortCondition port) {
+        if (port.kind != PortCondition.Kind.BOUNDARY) {
+            String prefix = port.kind == PortCondition.Kind.INTERIOR ? "INTERIOR_LINK_" : "ACCESS_PORT_";
+            String name = describePort(port.switchNumber, port.switchPort);
+            port.describeFaults()
+                    .forEach((fault, detail) ->
+                            addAlarm(Kind.valueOf(prefix + fault), port.elementId, name + " " + detail));
+        }
+    }
+
     private void addImpairmentAlarms(LinkDirection direction) {
         if (direction.deliversNothing()) {
             addLinkAlarm(Kind.INTERIOR_LINK_LOSSY, direction, "delivers nothing");
         } else if (direction.loss.isLossy()) {
             addLinkAlarm(Kind.INTERIOR_LINK_LOSSY, direction, "loses packets");
+        } else if (direction.heartbeat.isMissing()) {
+            addLinkAlarm(Kind.INTERIOR_LINK_UNVERIFIED, direction, "has passed none of the last three tokens");
         }
         int excessUs = direction.delay.getExcessUs();
         if (excessUs > 0) {

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain.verification;
 
+import io.bulkhead.controller.PortCauses;
 import io.bulkhead.controller.domain.ingress.IngressFlow;
 import io.bulkhead.controller.domain.ingress.IngressTable;
 import io.bulkhead.controller.domain.state.DomainContext;
@@ -59,7 +60,7 @@ final class FindingCollector {
         BitSet disconnectedSwitches =
                 detectDisconnectedSwitches(network, areAllSilent, context.environment.getTimeNs());
         context.forwardingVerifier.checkSwitches(disconnectedSwitches, context.environment.getTimeNs());
-        if (context.interior.hasImpairedLinks()
+        if (context.interior.hasFaultyLinks()
                 || !disconnectedSwitches.isEmpty()
                 || !context.switchFindings.getFailedAudits().isEmpty()) {
             context.legs
@@ -70,7 +71,20 @@ final class FindingCollector {
                     .forEach(findings::addLegs);
             addFlowsWithoutEntry(findings);
         }
-        return findings.build();
+        addPortFindings(findings);
+        return findings.setHasFaultyLinks(context.interior.hasFaultyLinks()).build();
+    }
+
+    private void addPortFindings(Findings.Builder findings) {
+        for (PortCondition port : context.linkVerifier.ports.getFaultyPorts()) {
+            if (port.kind != PortCondition.Kind.INTERIOR) {
+                (port.kind == PortCondition.Kind.BOUNDARY ? findings.addPortsBuilder() : findings.addEndpointsBuilder())
+                        .setNumber(port.number)
+                        .addAllFaults(port.describeFaults().keySet())
+                        .setInboundCause(port.findCause(port.inbound))
+                        .setOutboundCause(port.findCause(port.outbound));
+            }
+        }
     }
 
     /** A switch that has not connected to a new leader gets no grace period, since the previous leader may have reported it. */
@@ -96,6 +110,8 @@ final class FindingCollector {
         boolean deliversNothing = false;
         boolean isLossy = context.forwardingVerifier.forwardsNothing(leg.getStartSwitch());
         int excessUs = 0;
+        boolean lacksTokens = false;
+        FlowHealth.Cause portCause = FlowHealth.Cause.NONE;
         for (int index = 0; index < leg.getLinkCount(); index++) {
             LinkDirection direction = context.linkVerifier.getDirection(leg.getLink(index));
             lacksRules |= context.switchFindings.isLosingRules(direction.toSwitch);
@@ -103,15 +119,20 @@ final class FindingCollector {
             deliversNothing |= direction.deliversNothing();
             isLossy |= direction.loss.isLossy() || context.forwardingVerifier.forwardsNothing(direction.toSwitch);
             excessUs += direction.delay.getExcessUs();
+            // Once the rounds have proved the loss, the flows are known to be down.
+            lacksTokens |= direction.heartbeat.isMissing() && !direction.deliversNothing() && !direction.loss.isLossy();
+            portCause = PortCauses.selectWorse(portCause, direction.findPortCause());
         }
         FlowHealth.Cause cause;
         if (isLossy || deliversNothing) {
             cause = FlowHealth.Cause.PACKET_LOSS;
         } else if (lacksRules) {
             cause = FlowHealth.Cause.RULE_MISSING;
+        } else if (PortCauses.movesFlows(portCause)) {
+            cause = portCause;
         } else if (excessUs > 0) {
             cause = FlowHealth.Cause.LATENCY_EXCEEDED;
-        } else if (crossesDisconnectedSwitch) {
+        } else if (crossesDisconnectedSwitch || lacksTokens || portCause != FlowHealth.Cause.NONE) {
             cause = FlowHealth.Cause.NONE;
         } else {
             return null;
@@ -121,7 +142,8 @@ final class FindingCollector {
                 .setCause(cause)
                 .setExcessLatencyUs(excessUs)
                 .setDeliversNothing(deliversNothing)
-                .setIsUnverified(crossesDisconnectedSwitch)
+                .setIsUnverified(crossesDisconnectedSwitch || lacksTokens)
+                .setDropsFrames(portCause == FlowHealth.Cause.FRAMES_DROPPED)
                 .build();
     }
 
@@ -149,16 +171,10 @@ final class FindingCollector {
 
     private void addFlowsWithoutEntry(Findings.Builder findings) {
         FlowFinding.Builder finding = FlowFinding.newBuilder();
-        context.switchFindings.getFailedAudits().forEach((switchNumber, audit) -> {
-            if (audit.consecutiveCount() > 0) {
-                for (IngressFlow flow : flows.getFlowsAt(switchNumber)) {
-                    if (!flow.paths.isEmpty()
-                            && audit.result().missingVersions().contains(flow.paths.get(0).version)) {
-                        finding.addFlowKeys(flow.key);
-                    }
-                }
-            }
-        });
+        context.switchFindings.getFailedAudits().values().stream()
+                .flatMap(audit -> audit.missingFlows().stream())
+                .filter(flow -> !flow.isRemoved && !flow.paths.isEmpty())
+                .forEach(flow -> finding.addFlowKeys(flow.key));
         if (finding.getFlowKeysCount() > 0) {
             findings.addFlows(finding.setHealth(
                     FlowHealth.newBuilder().setLevel(FlowHealth.Level.DOWN).setCause(FlowHealth.Cause.RULE_MISSING)));

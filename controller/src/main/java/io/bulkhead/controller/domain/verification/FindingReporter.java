@@ -2,6 +2,7 @@ package io.bulkhead.controller.domain.verification;
 
 import io.bulkhead.controller.domain.ingress.IngressTable;
 import io.bulkhead.controller.domain.state.DomainContext;
+import io.bulkhead.controller.domain.transit.HopTable;
 import io.bulkhead.protocol.ChildAlarms;
 import io.bulkhead.protocol.Findings;
 import io.bulkhead.protocol.InteriorAlarm;
@@ -17,6 +18,8 @@ public final class FindingReporter {
     private static final Logger LOGGER = LoggerFactory.getLogger(FindingReporter.class);
 
     private final DomainContext context;
+    private final HopTable hops;
+    private final IngressTable flows;
     private final FindingCollector collector;
     private Findings findings = Findings.getDefaultInstance();
     private ChildAlarms alarms = ChildAlarms.getDefaultInstance();
@@ -25,7 +28,9 @@ public final class FindingReporter {
     private boolean areAlarmsChanged;
     private long refreshedNs;
 
-    public FindingReporter(DomainContext context, IngressTable flows) {
+    public FindingReporter(DomainContext context, HopTable hops, IngressTable flows) {
+        this.hops = hops;
+        this.flows = flows;
         this.context = context;
         collector = new FindingCollector(context, flows);
         refreshedNs = context.environment.getTimeNs();
@@ -36,6 +41,7 @@ public final class FindingReporter {
         if (nowNs - refreshedNs < REFRESH_INTERVAL_NS || !context.interior.network.isSynchronized()) {
             return;
         }
+        PortReservations.updatePorts(context, hops, flows);
         List<InteriorAlarm> present = refreshState(nowNs).listForOperators();
         for (InteriorAlarm alarm : present) {
             if (!loggedAlarms.contains(alarm)) {

@@ -7,6 +7,7 @@ import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.NetworkState;
 import io.bulkhead.controller.domain.state.StoreTables;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.RuleId.LoopbackId;
 import io.bulkhead.replication.StoreContents;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -101,7 +102,8 @@ public final class ForwardingVerifier {
                 direction.toSwitch,
                 (int unused) -> new Check(context.environment.getRandom().nextLong()));
         long sentRound = round;
-        context.dataPlane.sendLoopbackToken(direction.fromSwitch, direction.fromPort, check.nonce);
+        context.dataPlane.sendLoopbackToken(
+                direction.fromSwitch, direction.fromPort, check.nonce, DataPlane.SMALL_TOKEN_LENGTH);
         context.dataPlane.pingSwitch(direction.fromSwitch, () -> {
             if (round == sentRound && check.countedRound != sentRound) {
                 check.countedRound = sentRound;

@@ -1,18 +1,24 @@
 package io.bulkhead.controller.domain.verification;
 
+import io.bulkhead.controller.PortCauses;
 import io.bulkhead.controller.domain.StoredLinkFinding;
 import io.bulkhead.model.InteriorLink;
+import io.bulkhead.protocol.FlowHealth.Cause;
 
 /** What verification knows of one direction of an interior link. */
 final class LinkDirection {
     private static final int MIN_LOST_TOKEN_COUNT = 4;
 
     final int linkNumber;
+    final int directedLink;
     final int fromSwitch;
     final int fromPort;
     final int toSwitch;
     final int toPort;
     final long latencyNs;
+    final PortCondition sender;
+    final PortCondition receiver;
+    final Heartbeat heartbeat = new Heartbeat();
     final LinkLossDetector loss = new LinkLossDetector();
     final LinkDelayDetector delay;
 
@@ -36,12 +42,15 @@ final class LinkDirection {
 
     private long initialDeficit;
 
-    LinkDirection(InteriorLink link, boolean isReverse, LinkDelayDetector.NoiseFloor noiseFloor) {
+    LinkDirection(InteriorLink link, boolean isReverse, PortMonitor ports, LinkDelayDetector.NoiseFloor noiseFloor) {
         linkNumber = link.getNumber();
         fromSwitch = isReverse ? link.getSwitchB() : link.getSwitchA();
         fromPort = isReverse ? link.getPortB() : link.getPortA();
         toSwitch = isReverse ? link.getSwitchA() : link.getSwitchB();
         toPort = isReverse ? link.getPortA() : link.getPortB();
+        directedLink = 2 * linkNumber + (isReverse ? 1 : 0);
+        sender = ports.getPort(fromSwitch, fromPort);
+        receiver = ports.getPort(toSwitch, toPort);
         latencyNs = link.getLatencyUs() * 1000L;
         delay = new LinkDelayDetector(noiseFloor);
     }
@@ -53,6 +62,7 @@ final class LinkDirection {
                 .setIsLossy(loss.isLossy())
                 .setDeliversNothing(deliversNothing())
                 .setExcessLatencyUs(delay.getExcessUs())
+                .setLacksTokens(heartbeat.isMissing())
                 .build();
     }
 
@@ -61,6 +71,9 @@ final class LinkDirection {
             loss.recordProof(nowNs);
         }
         lostTokenCount = finding.getDeliversNothing() ? MIN_LOST_TOKEN_COUNT : 0;
+        if (finding.getLacksTokens()) {
+            heartbeat.restoreMissing();
+        }
         delay.restoreExcessUs(finding.getExcessLatencyUs());
     }
 
@@ -80,7 +93,12 @@ final class LinkDirection {
         return isMiscabled || needsRecheck || lostTokenCount > 0 || loss.isSuspect() || delay.isSuspect();
     }
 
-    boolean isImpaired() {
-        return deliversNothing() || loss.isLossy() || delay.getExcessUs() > 0;
+    boolean hasFinding() {
+        return deliversNothing() || loss.isLossy() || delay.getExcessUs() > 0 || heartbeat.isMissing();
+    }
+
+    /** Returns what its two ports mean for its flows, or NONE. */
+    Cause findPortCause() {
+        return PortCauses.selectWorse(sender.findCause(sender.outbound), receiver.findCause(receiver.inbound));
     }
 }

@@ -5,17 +5,21 @@ import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LINK_FINDIN
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.domain.StoredLinkFinding;
 import io.bulkhead.controller.domain.StoredLinkFindings;
+import io.bulkhead.controller.domain.StoredPortFinding;
 import io.bulkhead.controller.domain.state.StoreTables;
 import io.bulkhead.replication.StoreContents;
 import java.util.List;
+import java.util.Objects;
 
-/** Passes the verdicts about lossy and slow links to the next leader, which would need minutes to reach them again. */
+/** Passes the verdicts about links and ports to the next leader, which would need minutes to reach them again. */
 public final class LinkFindingLog {
     private final List<LinkDirection> directions;
+    private final PortMonitor ports;
     private final Environment environment;
     private StoredLinkFindings loggedFindings = StoredLinkFindings.getDefaultInstance();
 
-    LinkFindingLog(List<LinkDirection> directions, Environment environment) {
+    LinkFindingLog(List<LinkDirection> directions, PortMonitor ports, Environment environment) {
+        this.ports = ports;
         this.directions = directions;
         this.environment = environment;
     }
@@ -24,6 +28,12 @@ public final class LinkFindingLog {
     public void restore(StoreContents store) {
         StoreTables.readTable(store, DOMAIN_TABLE_LINK_FINDINGS, StoredLinkFindings.parser())
                 .forEach(stored -> loggedFindings = stored);
+        for (StoredPortFinding finding : loggedFindings.getPortsList()) {
+            PortCondition port = ports.findPort(finding.getSwitchNumber(), finding.getSwitchPort());
+            if (port != null) {
+                port.restoreFinding(finding);
+            }
+        }
         for (StoredLinkFinding finding : loggedFindings.getFindingsList()) {
             for (LinkDirection direction : directions) {
                 if (direction.linkNumber == finding.getLinkNumber()
@@ -37,9 +47,13 @@ public final class LinkFindingLog {
     void writeChanges() {
         StoredLinkFindings.Builder builder = StoredLinkFindings.newBuilder();
         directions.stream()
-                .filter(LinkDirection::isImpaired)
+                .filter(LinkDirection::hasFinding)
                 .map(LinkDirection::createFinding)
                 .forEach(builder::addFindings);
+        ports.getFaultyPorts().stream()
+                .map(PortCondition::createFinding)
+                .filter(Objects::nonNull)
+                .forEach(builder::addPorts);
         StoredLinkFindings findings = builder.build();
         if (!findings.equals(loggedFindings)) {
             loggedFindings = findings;

@@ -91,9 +91,11 @@ final class LinkRound {
         }
         measurementsBySwitch.forEach((switchNumber, measurements) -> {
             for (Measurement sent : measurements.outgoing) {
-                dataPlane.sendLinkToken(switchNumber, sent.direction.fromPort, sent.token.nonce);
+                dataPlane.sendLinkToken(
+                        switchNumber, sent.direction.fromPort, sent.token.nonce, DataPlane.SMALL_TOKEN_LENGTH);
                 if (sent.loopback != null) {
-                    dataPlane.sendLoopbackToken(switchNumber, sent.direction.fromPort, sent.loopback.nonce);
+                    dataPlane.sendLoopbackToken(
+                            switchNumber, sent.direction.fromPort, sent.loopback.nonce, DataPlane.SMALL_TOKEN_LENGTH);
                 }
             }
             // It is the last, so a queue of the control processor delays it most.

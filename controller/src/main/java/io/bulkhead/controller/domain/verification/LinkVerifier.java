@@ -1,6 +1,7 @@
 package io.bulkhead.controller.domain.verification;
 
 import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.PortCauses;
 import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.controller.domain.state.NetworkState;
 import io.bulkhead.model.InteriorLink;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that each interior link joins the ports that the inventory names, when it comes up and periodically, and
- * schedules the {@link LinkRound}s that measure its loss and latency.
+ * schedules the {@link LinkRound}s that measure its loss and latency, the {@link LinkHeartbeats} and the {@link PortMonitor}.
  */
 public final class LinkVerifier {
     private static final long ROUND_INTERVAL_NS = 2_500_000_000L;
@@ -28,6 +29,7 @@ public final class LinkVerifier {
     /** Each round adds this to the allowed postponement, so that a flapping link or continuous updates slow the rounds by a tenth. */
     private static final long POSTPONEMENT_PER_ROUND_NS = ROUND_INTERVAL_NS / 10;
 
+    private static final long HEARTBEAT_INTERVAL_NS = 1_000_000_000;
     private static final long HANDSHAKE_RETRY_INTERVAL_NS = 100_000_000;
     private static final int HANDSHAKE_ATTEMPT_COUNT = 20;
 
@@ -52,6 +54,8 @@ public final class LinkVerifier {
     }
 
     public final LinkFindingLog findingLog;
+    public final PortMonitor ports;
+    private final LinkHeartbeats heartbeats;
     private final Interior interior;
     private final NetworkState network;
     private final DataPlane dataPlane;
@@ -65,6 +69,8 @@ public final class LinkVerifier {
     private long roundCount;
     private long nextRoundNs;
     private long nextRetryNs;
+    private long heartbeatCount;
+    private long nextHeartbeatNs;
     private long allowedPostponementNs = MAX_POSTPONEMENT_NS;
 
     public LinkVerifier(
@@ -74,17 +80,22 @@ public final class LinkVerifier {
         this.environment = environment;
         this.forwardingVerifier = forwardingVerifier;
         network = interior.network;
+        ports = new PortMonitor(interior, dataPlane);
         linksByNumber = new Link[interior.graph.getLinkCount()];
         LinkDelayDetector.NoiseFloor noiseFloor = new LinkDelayDetector.NoiseFloor();
         for (InteriorLink entry : interior.inventory.getLinksList()) {
             Link link = new Link(
                     entry.getNumber(),
-                    List.of(new LinkDirection(entry, false, noiseFloor), new LinkDirection(entry, true, noiseFloor)));
+                    List.of(
+                            new LinkDirection(entry, false, ports, noiseFloor),
+                            new LinkDirection(entry, true, ports, noiseFloor)));
             links.add(link);
             linksByNumber[link.number] = link;
             directions.addAll(link.directions);
         }
-        findingLog = new LinkFindingLog(directions, environment);
+        findingLog = new LinkFindingLog(directions, ports, environment);
+        heartbeats = new LinkHeartbeats(interior, dataPlane, ports, directions);
+        nextHeartbeatNs = environment.getTimeNs() + HEARTBEAT_INTERVAL_NS;
         nextRoundNs = environment.getTimeNs() + ROUND_INTERVAL_NS;
     }
 
@@ -98,6 +109,7 @@ public final class LinkVerifier {
 
     /** Starts a handshake on each link that has come up, or whose switch has returned. */
     public void updateLinkStates(long nowNs) {
+        ports.collectFaults();
         for (Link link : links) {
             boolean isMeasurable = network.isLinkReportedUp(link.number);
             int outageCount = network.getOutageCount(link.number);
@@ -139,7 +151,9 @@ public final class LinkVerifier {
         for (int index = 0; index < link.directions.size(); index++) {
             LinkDirection direction = link.directions.get(index);
             long nonce = link.handshakeNonce + index;
-            if (!direction.isVerified && dataPlane.sendLinkToken(direction.fromSwitch, direction.fromPort, nonce)) {
+            if (!direction.isVerified
+                    && dataPlane.sendLinkToken(
+                            direction.fromSwitch, direction.fromPort, nonce, DataPlane.SMALL_TOKEN_LENGTH)) {
                 handshakesByNonce.put(nonce, direction);
                 isSent = true;
             }
@@ -155,6 +169,10 @@ public final class LinkVerifier {
     }
 
     public void receiveToken(int switchNumber, int switchPort, long nonce) {
+        if (LinkHeartbeats.isHeartbeat(nonce)) {
+            receiveHeartbeat(ports.findPort(switchNumber, switchPort), nonce);
+            return;
+        }
         LinkDirection sent = handshakesByNonce.get(nonce);
         if (sent == null && round != null) {
             sent = round.recordArrival(nonce);
@@ -172,10 +190,21 @@ public final class LinkVerifier {
         }
     }
 
+    private void receiveHeartbeat(@Nullable PortCondition port, long nonce) {
+        if (port != null && port.kind == PortCondition.Kind.BOUNDARY) {
+            heartbeats.receiveBoundaryToken(port, nonce);
+        } else if (port != null && port.kind == PortCondition.Kind.INTERIOR) {
+            List<LinkDirection> both = linksByNumber[port.number].directions;
+            int index = both.get(0).receiver.equals(port) ? 0 : 1;
+            heartbeats.receiveInteriorToken(both.get(index), both.get(1 - index), nonce);
+        }
+    }
+
     private void setCabling(LinkDirection direction, boolean isMiscabled) {
         direction.isMiscabled = isMiscabled;
         direction.isVerified = !isMiscabled;
         direction.lostTokenCount = 0;
+        direction.heartbeat.clearMissing();
         direction.missingTokenCount = 0;
         Link link = linksByNumber[direction.linkNumber];
         LinkDirection forward = link.directions.get(0);
@@ -188,8 +217,16 @@ public final class LinkVerifier {
         }
     }
 
-    /** {@code isBusy} postpones the next round. */
+    /** {@code isBusy} postpones the next round, but no heartbeat. */
     public void advanceRounds(long nowNs, boolean isBusy) {
+        if (nowNs - nextHeartbeatNs >= 0) {
+            nextHeartbeatNs = nowNs + HEARTBEAT_INTERVAL_NS;
+            ports.startRound(++heartbeatCount);
+            heartbeats.startRound(heartbeatCount);
+            ports.collectFaults();
+            links.forEach(this::updateImpairment);
+            findingLog.writeChanges();
+        }
         if (!handshakesByNonce.isEmpty() && nowNs - nextRetryNs >= 0) {
             nextRetryNs = nowNs + HANDSHAKE_RETRY_INTERVAL_NS;
             links.forEach(this::retryHandshake);
@@ -229,10 +266,13 @@ public final class LinkVerifier {
 
     private void updateImpairment(Link link) {
         boolean hasFailedHandshake = link.isMeasurable && link.isUnverified && link.remainingAttemptCount == 0;
-        boolean isImpaired = hasFailedHandshake
-                || link.directions.get(0).isImpaired()
-                || link.directions.get(1).isImpaired();
-        interior.setLinkImpaired(link.number, isImpaired);
+        boolean isImpaired = hasFailedHandshake;
+        boolean isFaulty = false;
+        for (LinkDirection direction : link.directions) {
+            isImpaired |= direction.hasFinding() || PortCauses.movesFlows(direction.findPortCause());
+            isFaulty |= direction.receiver.hasFault();
+        }
+        interior.setLinkFaults(link.number, isImpaired, isFaulty);
     }
 
     /** A suspect direction is compared with the others from its sender and to its receiver. Loopback tokens need its reverse too. */

@@ -77,12 +77,9 @@ final class PortUtilization {
         return utilization >= MIN_BUSY_UTILIZATION ? Level.BUSY : Level.LOW;
     }
 
-    private static long getKey(int switchNumber, int switchPort) {
-        return (long) switchNumber << Integer.SIZE | Integer.toUnsignedLong(switchPort);
-    }
-
     private void setCapacity(int switchNumber, int switchPort, long capacityKbps) {
-        portsByKey.computeIfAbsent(getKey(switchNumber, switchPort), unused -> new Port()).capacityKbps = capacityKbps;
+        portsByKey.computeIfAbsent(PortMonitor.getKey(switchNumber, switchPort), unused -> new Port()).capacityKbps =
+                capacityKbps;
     }
 
     /** Only the parent's inventory has the capacities of boundary links. */
@@ -99,7 +96,7 @@ final class PortUtilization {
     Level addReadings(int switchNumber, List<PortCounters> readings) {
         Level maxLevel = Level.LOW;
         for (PortCounters reading : readings) {
-            Port port = portsByKey.get(getKey(switchNumber, reading.port()));
+            Port port = portsByKey.get(PortMonitor.getKey(switchNumber, reading.port()));
             if (port != null) {
                 port.addReading(reading);
                 maxLevel = Comparators.max(maxLevel, port.level);

@@ -34,8 +34,7 @@ public record ParentContext(
         FlowTable flows = new FlowTable();
         Children children = new Children(topology, flows, environment);
         NetworkChanges changes = new NetworkChanges(topology);
-        TrustRegistry trust =
-                new TrustRegistry(environment, store, batch, children, changes, topology.getDomainCount());
+        TrustRegistry trust = new TrustRegistry(environment, store, batch, children, changes, topology);
         return new ParentContext(
                 environment,
                 topology,

@@ -13,6 +13,7 @@ import io.bulkhead.protocol.Evidence;
 import io.bulkhead.protocol.TrustRecord;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.routing.BoundaryTopology;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -90,6 +91,7 @@ public final class TrustRegistry {
     private final LogBatch batch;
     private final Children children;
     private final NetworkChanges changes;
+    private final LinkFaults linkFaults;
     private final DomainTrustState[] states;
 
     // Replaced, never changed: searches read them on worker threads.
@@ -103,7 +105,9 @@ public final class TrustRegistry {
             LogBatch batch,
             Children children,
             NetworkChanges changes,
-            int domainCount) {
+            BoundaryTopology topology) {
+        int domainCount = topology.getDomainCount();
+        linkFaults = new LinkFaults(topology, changes);
         this.environment = environment;
         this.batch = batch;
         this.children = children;
@@ -455,5 +459,10 @@ public final class TrustRegistry {
                 .setSuspectUntilMs(state.isSuspect ? toWallTimeMs(state.suspectUntilNs) : 0)
                 .addAllEvidence(state.evidence.values())
                 .build();
+    }
+
+    /** Returns the links that are a last resort. */
+    public LinkFaults getLinkFaults() {
+        return linkFaults;
     }
 }

@@ -281,10 +281,11 @@ final class Plan {
         return domains;
     }
 
-    /** Returns the indexes of the routes with a drained link, or a transit domain that is excluded, drained or suspect. */
+    /** Returns the indexes of the routes with a drained or faulty link, or a transit domain that is excluded, drained or suspect. */
     BitSet findAvoidedRoutes() {
         BitSet domains = findAvoidedDomains();
-        BitSet links = parent.network().getDrainedLinks();
+        BitSet links = (BitSet) parent.network().getDrainedLinks().clone();
+        links.or(parent.trust().getLinkFaults().getFaultyLinks());
         BitSet routes = links.isEmpty() ? new BitSet() : entries.findRoutes(link -> links.get(link >> 1));
         for (int route = 0; !domains.isEmpty() && route < entries.routes.size(); route++) {
             for (int offset = entries.firstLinks.getInt(route) + 1;

@@ -6,6 +6,7 @@ import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.allocation.Allocator;
 import io.bulkhead.controller.parent.allocation.Demand;
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.LinkFaults;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
@@ -53,6 +54,8 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
         boolean staysInterior;
 
         boolean isSinglePath;
+        boolean admitsFaultyLinks;
+        boolean avoidsFaultyLinks;
 
         /** The queue that its entry came from. */
         final Queue<Entry> queue;
@@ -69,7 +72,7 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
 
         @Override
         protected void configureReserve(Reserve.Builder reserve) {
-            reserve.setPlan(entry.plan.id).setRank(Ranks.COUNT);
+            reserve.setPlan(entry.plan.id).setRank(Ranks.COUNT).setAvoidsFaultyLinks(avoidsFaultyLinks);
         }
 
         /** A survivor that a plan moves still forwards at the commit, so only a trial may use its capacity. */
@@ -301,6 +304,11 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
         }
         BitSet avoidedLinks = new BitSet(0);
         avoidedLinks.set(0, parent.topology().getLinkCount(), attempt.staysInterior);
+        LinkFaults faults = parent.trust().getLinkFaults();
+        attempt.avoidsFaultyLinks = !attempt.admitsFaultyLinks && !attempt.staysInterior && faults.hasFaults();
+        if (attempt.avoidsFaultyLinks) {
+            avoidedLinks.or(faults.getFaultyLinks());
+        }
         Path survivor = attempt.entry.findSurvivor();
         // Only its domain knows the shared SRLGs of a path that the domain placed.
         boolean keepsSurvivor = survivor != null && (survivor.isPlacedHere() || attempt.staysInterior);
@@ -348,6 +356,9 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
         } else if (!attempt.relatedPaths.equals(getRelatedPaths(entry))) {
             // Another member of its group has new paths.
             beginNegotiation(attempt, nowNs);
+        } else if (step instanceof Step.Agreed agreed && !isTrial && crossesFaultyLink(agreed)) {
+            // An activation would reject it, so the flow is negotiated after the failure.
+            endAttempt(attempt);
         } else if (step instanceof Step.Agreed agreed) {
             entry.keepsSurvivor = agreed.keepsSurvivor();
             completeEntry(attempt, agreed.newPaths(), agreed.reversePaths(), nowNs);
@@ -359,11 +370,22 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
         }
     }
 
+    private boolean crossesFaultyLink(Step.Agreed agreed) {
+        BitSet faultyLinks = parent.trust().getLinkFaults().getFaultyLinks();
+        return !faultyLinks.isEmpty()
+                && agreed.newPaths().stream()
+                        .flatMap(path -> path.getRoute().getLinksList().stream())
+                        .anyMatch(link -> faultyLinks.get(link >> 1));
+    }
+
     private void widenOrRefuse(EntryAttempt attempt, Step.Refused refused, long nowNs) {
         Entry entry = attempt.entry;
         entry.isCapacityLimited |= refused.capacityLimited();
         if (attempt.staysInterior) {
             attempt.staysInterior = false;
+            beginNegotiation(attempt, nowNs);
+        } else if (attempt.avoidsFaultyLinks) {
+            attempt.admitsFaultyLinks = true;
             beginNegotiation(attempt, nowNs);
         } else if (!isTrial && refused.refusal().getReason() == RefusalReason.DOMAIN_UNAVAILABLE) {
             postponeAttempt(attempt, nowNs);

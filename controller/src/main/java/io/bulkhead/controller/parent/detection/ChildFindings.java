@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent.detection;
 
+import io.bulkhead.controller.PortCauses;
+import io.bulkhead.controller.parent.child.LinkFaults;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.protocol.Findings;
@@ -8,7 +10,10 @@ import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowHealth.Cause;
 import io.bulkhead.protocol.FlowHealth.Level;
 import io.bulkhead.protocol.ImpairedLeg;
+import io.bulkhead.protocol.PortFinding;
 import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
@@ -28,6 +33,8 @@ public final class ChildFindings {
     private final IntSet downEndpoints;
     private final IntSet disconnectedEndpoints;
 
+    private final Int2ObjectMap<PortFinding> findingsByEndpoint = new Int2ObjectLinkedOpenHashMap<>();
+
     // The child chooses these keys, and HashMap stays fast when they collide.
     private final Map<Long, ImpairedLeg> legsById = new HashMap<>();
     private final Map<Long, FlowHealth> healthByFlowKey = new LinkedHashMap<>();
@@ -36,9 +43,15 @@ public final class ChildFindings {
         this.domain = domain;
         downEndpoints = selectOwnEndpoints(topology, findings.getDownEndpointsList());
         disconnectedEndpoints = selectOwnEndpoints(topology, findings.getDisconnectedEndpointsList());
+        for (PortFinding finding : findings.getEndpointsList()) {
+            if (isOwnEndpoint(topology, finding.getNumber())) {
+                findingsByEndpoint.put(finding.getNumber(), LinkFaults.copyDefinedValues(finding));
+            }
+        }
         for (ImpairedLeg leg : findings.getLegsList()) {
             if (leg.getLegId() != 0
-                    && (isDefined(leg.getCause()) || (leg.getCause() == Cause.NONE && leg.getIsUnverified()))) {
+                    && (isDefined(leg.getCause())
+                            || (leg.getCause() == Cause.NONE && (leg.getIsUnverified() || leg.getDropsFrames())))) {
                 legsById.put(leg.getLegId(), leg);
             }
         }
@@ -65,12 +78,16 @@ public final class ChildFindings {
     private IntSet selectOwnEndpoints(BoundaryTopology topology, List<Integer> numbers) {
         IntSet selected = new IntLinkedOpenHashSet();
         for (int number : numbers) {
-            EndpointEntry endpoint = topology.findEndpoint(number);
-            if (endpoint != null && endpoint.getDomain() == domain) {
+            if (isOwnEndpoint(topology, number)) {
                 selected.add(number);
             }
         }
         return selected;
+    }
+
+    private boolean isOwnEndpoint(BoundaryTopology topology, int number) {
+        EndpointEntry endpoint = topology.findEndpoint(number);
+        return endpoint != null && endpoint.getDomain() == domain;
     }
 
     /** Returns whether it concerns no flows but those of {@link #getFlowKeys}. */
@@ -84,14 +101,18 @@ public final class ChildFindings {
 
     /** Returns whether it may concern flows that start in another child. */
     boolean concernsRoutes() {
-        return hasImpairedLegs() || !downEndpoints.isEmpty();
+        return hasImpairedLegs() || !downEndpoints.isEmpty() || !findingsByEndpoint.isEmpty();
     }
 
     public boolean hasImpairedLegs() {
         return !legsById.isEmpty();
     }
 
-    boolean isEndpointDown(int number) {
+    boolean concernsEndpoint(int number) {
+        return isEndpointDown(number) || findingsByEndpoint.containsKey(number);
+    }
+
+    private boolean isEndpointDown(int number) {
         return downEndpoints.contains(number);
     }
 
@@ -121,11 +142,26 @@ public final class ChildFindings {
         if (isEndpointDown(source) || isEndpointDown(destination)) {
             return PORT_WAS_DOWN;
         }
-        return direction.source.getDomain() == domain ? healthByFlowKey.get(direction.key) : null;
+        FlowHealth health = direction.source.getDomain() == domain ? healthByFlowKey.get(direction.key) : null;
+        PortFinding none = PortFinding.getDefaultInstance();
+        return addPortCause(
+                health,
+                PortCauses.selectWorse(
+                        findingsByEndpoint.getOrDefault(source, none).getInboundCause(),
+                        findingsByEndpoint.getOrDefault(destination, none).getOutboundCause()));
+    }
+
+    /** Returns {@code health}, unless that is absent or only a host's excess, and {@code portCause} is not NONE. */
+    static @Nullable FlowHealth addPortCause(@Nullable FlowHealth health, Cause portCause) {
+        return portCause != Cause.NONE && (health == null || health.getCause() == Cause.METER_EXCEEDED)
+                ? createHealth(Level.DEGRADED, portCause)
+                : health;
     }
 
     public void addEndpoints(Findings.Builder target, boolean isSilent) {
-        target.addAllDownEndpoints(downEndpoints).addAllDisconnectedEndpoints(disconnectedEndpoints);
+        target.addAllDownEndpoints(downEndpoints)
+                .addAllDisconnectedEndpoints(disconnectedEndpoints)
+                .addAllEndpoints(findingsByEndpoint.values());
         if (isSilent) {
             target.addAllDisconnectedEndpoints(downEndpoints);
         }

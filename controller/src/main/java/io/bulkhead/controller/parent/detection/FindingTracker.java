@@ -2,7 +2,9 @@ package io.bulkhead.controller.parent.detection;
 
 import com.google.common.math.IntMath;
 import com.google.common.primitives.UnsignedInts;
+import io.bulkhead.controller.PortCauses;
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.LinkFaults;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Impairment;
@@ -38,6 +40,7 @@ public final class FindingTracker {
 
     private final ParentContext context;
     private final UpdateEngine engine;
+    private final LinkFaults linkFaults;
 
     /** Null until the child's first Hello. They outlast its session, since silence changes nothing. */
     private final @Nullable ChildFindings[] findingsByDomain;
@@ -59,6 +62,7 @@ public final class FindingTracker {
     public FindingTracker(ParentContext context, UpdateEngine engine) {
         this.context = context;
         this.engine = engine;
+        linkFaults = context.trust().getLinkFaults();
         restoredHealth = new RestoredHealth(engine);
         int domainCount = context.topology().getDomainCount();
         findingsByDomain = new ChildFindings[domainCount];
@@ -100,6 +104,7 @@ public final class FindingTracker {
             if (pending != null && changeLimits[domain].tryAcquire(nowNs)) {
                 pendingByDomain[domain] = null;
                 findingsByDomain[domain] = new ChildFindings(context.topology(), domain, pending);
+                linkFaults.setFindings(domain, pending);
                 nextScanNs = nowNs;
             }
         }
@@ -109,6 +114,7 @@ public final class FindingTracker {
         boolean endsRestoration = hasWaitEnded && hasReport;
         if (nowNs - nextScanNs >= 0 || endsRestoration) {
             nextScanNs = nowNs + SCAN_INTERVAL_NS;
+            linkFaults.expireExcuses(nowNs);
             addAffectedFlows();
             affectedFlows.removeIf(direction -> !submitFindings(direction));
             restoredHealth.releaseMeasuredFlows(nowNs);
@@ -126,7 +132,7 @@ public final class FindingTracker {
     }
 
     private void addAffectedFlows() {
-        boolean concernsRoutes = false;
+        boolean concernsRoutes = !linkFaults.getFindings().isEmpty();
         for (Child child : context.children().getAll()) {
             ChildFindings findings = findingsByDomain[child.number];
             concernsRoutes |= isSilent(child.number);
@@ -142,7 +148,7 @@ public final class FindingTracker {
         if (concernsRoutes) {
             for (Route route : context.routes().getRoutes()) {
                 ChildFindings last = findingsByDomain[route.domains[route.domains.length - 1]];
-                if ((last != null && last.isEndpointDown(route.record.getEndpoint()))
+                if ((last != null && last.concernsEndpoint(route.record.getEndpoint()))
                         || combineLegs(route.getSourceDomain(), 0, route.record) != null) {
                     route.paths.forEach(path -> affectedFlows.add(path.direction));
                 }
@@ -174,10 +180,15 @@ public final class FindingTracker {
         }
         boolean hasFinding = false;
         List<Path> unverifiedPaths = new ArrayList<>();
+        boolean dropsFrames = false;
         for (Path path : direction.getPaths()) {
             ImpairedLeg total = combinePathLegs(path);
             if (total != null && total.getIsUnverified()) {
                 unverifiedPaths.add(path);
+                hasFinding = true;
+            }
+            if (total != null && total.getDropsFrames()) {
+                dropsFrames |= path.equals(direction.getPaths().get(0));
                 hasFinding = true;
             }
             Impairment impairment = findImpairment(path, total);
@@ -185,17 +196,18 @@ public final class FindingTracker {
             hasFinding |= impairment != null;
         }
         engine.reportUnverifiedPaths(direction, unverifiedPaths);
-        hasFinding |= submitHealth(direction, direction.source.getDomain());
-        hasFinding |= submitHealth(direction, direction.destination.getDomain());
+        hasFinding |= submitHealth(direction, direction.source.getDomain(), dropsFrames);
+        hasFinding |= submitHealth(direction, direction.destination.getDomain(), dropsFrames);
         return hasFinding;
     }
 
-    private boolean submitHealth(Flow direction, int domain) {
+    private boolean submitHealth(Flow direction, int domain, boolean dropsFrames) {
         ChildFindings findings = findingsByDomain[domain];
         if (findings == null) {
             return domain != context.topology().getOutsideDomain();
         }
-        FlowHealth health = findings.findHealth(direction, isSilent(domain));
+        FlowHealth health = ChildFindings.addPortCause(
+                findings.findHealth(direction, isSilent(domain)), dropsFrames ? Cause.FRAMES_DROPPED : Cause.NONE);
         engine.reportHealth(direction, domain, health);
         return health != null;
     }
@@ -242,6 +254,7 @@ public final class FindingTracker {
     public @Nullable ImpairedLeg combineLegs(int sourceDomain, long firstLegId, RouteRecord route) {
         ImpairedLeg total = addLeg(addLeg(null, sourceDomain, firstLegId), sourceDomain, route.getPrefixId());
         for (int index = 0; index < route.getLinksCount(); index++) {
+            total = addLink(total, route.getLinks(index));
             total = addLeg(total, context.topology().getToDomain(route.getLinks(index)), route.getLegIds(index));
         }
         if (endsInSilentChild(route)) {
@@ -265,9 +278,20 @@ public final class FindingTracker {
     private @Nullable ImpairedLeg addLeg(@Nullable ImpairedLeg total, int domain, long legId) {
         ChildFindings findings = findingsByDomain[domain];
         ImpairedLeg leg = findings == null ? null : findings.findLeg(legId);
-        if (leg == null) {
+        return leg == null ? total : addImpairment(total, leg);
+    }
+
+    private @Nullable ImpairedLeg addLink(@Nullable ImpairedLeg total, int directedLink) {
+        Cause cause = linkFaults.findCause(directedLink);
+        if (cause == Cause.NONE) {
             return total;
         }
+        ImpairedLeg.Builder link = ImpairedLeg.newBuilder();
+        return addImpairment(
+                total, (PortCauses.movesFlows(cause) ? link.setCause(cause) : link.setDropsFrames(true)).build());
+    }
+
+    private static ImpairedLeg addImpairment(@Nullable ImpairedLeg total, ImpairedLeg leg) {
         ImpairedLeg.Builder sum = total == null ? ImpairedLeg.newBuilder() : total.toBuilder();
         if (sum.getCause() == Cause.NONE
                 || (sum.getCause() == Cause.LATENCY_EXCEEDED && leg.getCause() != Cause.NONE)) {
@@ -276,6 +300,7 @@ public final class FindingTracker {
         int excessUs = UnsignedInts.min(leg.getExcessLatencyUs(), Integer.MAX_VALUE);
         return sum.setExcessLatencyUs(IntMath.saturatedAdd(sum.getExcessLatencyUs(), excessUs))
                 .setDeliversNothing(sum.getDeliversNothing() || leg.getDeliversNothing())
+                .setDropsFrames(sum.getDropsFrames() || leg.getDropsFrames())
                 .setIsUnverified(sum.getIsUnverified() || leg.getIsUnverified())
                 .build();
     }

@@ -313,7 +313,8 @@ final class RouteChecks {
                 .noneMatch(domain -> children.getChild(domain).hasUnreachableDomain());
         Evidence evidence = loss.getEvidence(isPinged);
         // A domain that cannot report its cuts explains the loss, and gets no new path anyway.
-        if (!loss.spansTransitDomain(route, this::cannotReportCuts)) {
+        if (!loss.spansTransitDomain(route, this::cannotReportCuts)
+                && !trust.getLinkFaults().excuseLoss(route, loss.fromIndex(), loss.toIndex(), nowNs)) {
             attributeLoss(route, loss, evidence, nowNs);
             if (evidence != Evidence.LATE) {
                 listener.onLoss(route, loss, evidence == Evidence.PROVEN, passesProbes, nowNs);

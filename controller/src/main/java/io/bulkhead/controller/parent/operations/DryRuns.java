@@ -42,6 +42,8 @@ final class DryRuns implements Allocator.Listener<DryRuns.DryRun> {
         @Nullable
         Refusal pairRefusal;
 
+        boolean avoidsFaultyLinks;
+
         DryRun(
                 long key,
                 FlowSpec spec,
@@ -68,7 +70,7 @@ final class DryRuns implements Allocator.Listener<DryRuns.DryRun> {
 
         @Override
         protected void configureReserve(Reserve.Builder reserve) {
-            reserve.setRank(getRank());
+            reserve.setRank(getRank()).setAvoidsFaultyLinks(avoidsFaultyLinks);
         }
     }
 
@@ -100,6 +102,7 @@ final class DryRuns implements Allocator.Listener<DryRuns.DryRun> {
         boolean keepsReservations = stored != null && FlowRules.canKeepReservations(stored);
         DryRun run = new DryRun(nextKey, spec, heldPaths, related, keepsReservations, onResult);
         nextKey += 2;
+        run.avoidsFaultyLinks = parent.trust().getLinkFaults().hasFaults();
         runs.add(run);
         beginNegotiation(run);
     }
@@ -121,7 +124,7 @@ final class DryRuns implements Allocator.Listener<DryRuns.DryRun> {
                 null,
                 run.pairRefusal != null,
                 avoidedDomains.get(),
-                new BitSet(),
+                run.avoidsFaultyLinks ? parent.trust().getLinkFaults().getFaultyLinks() : new BitSet(),
                 List.of(),
                 run.keepsReservations);
         allocator.beginNegotiation(run, new Negotiation(run.spec, options, run.relatedPaths));
@@ -147,6 +150,9 @@ final class DryRuns implements Allocator.Listener<DryRuns.DryRun> {
     public void onFinished(DryRun run, Step step, long nowNs) {
         if (step instanceof Step.Invalid invalid) {
             blameDomain(run, invalid.domain(), "gave an invalid answer");
+        } else if (step instanceof Step.Refused && run.avoidsFaultyLinks) {
+            run.avoidsFaultyLinks = false;
+            beginNegotiation(run);
         } else if (step instanceof Step.Agreed agreed
                 && (run.pairRefusal == null || agreed.newPaths().get(0).getLatencyUs() == 0)) {
             endRun(run, Placement.newBuilder().addAllPaths(agreed.newPaths()));

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
 import io.bulkhead.allocation.Negotiation.Crossing;
+import io.bulkhead.controller.parent.child.LinkFaults;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Impairment;
@@ -16,7 +17,8 @@ import java.util.function.IntPredicate;
 /**
  * What the searches of one update leave out. The first avoids every last resort, and the last none. Those between avoid
  * one each, so that an honest domain which the flow cannot do without does not bring a liar back in. The last is
- * omitted if a domain has just used up its deadline. These searches are repeated for each set of {@link SuspectLinks}.
+ * omitted if a domain has just used up its deadline. These searches are repeated for each set of {@link SuspectLinks}. While
+ * there are {@link LinkFaults}, each search is made first without the faulty links, those inside children too.
  */
 final class Avoidance {
     private static final int MAX_SINGLE_COUNT = 3;
@@ -40,6 +42,8 @@ final class Avoidance {
     private final List<BitSet> suspectLinkSets;
     private final List<List<Crossing>> suspectCrossings;
 
+    private final LinkFaults linkFaults;
+    private boolean admitsFaultyLinks;
     private int level;
 
     /** Counts through {@link #suspectLinkSets}, and then {@link #suspectCrossings}. The last level avoids none. */
@@ -48,6 +52,7 @@ final class Avoidance {
     Avoidance(ParentContext parent, Implications implications, Flow flow, long nowNs) {
         BitSet excluded = parent.network().addDrainedDomains(parent.trust().getExcludedDomains());
         excludedDomains = (BitSet) excluded.clone();
+        linkFaults = parent.trust().getLinkFaults();
         lastResorts = (BitSet) parent.trust().getLastResorts().clone();
         FlowTask task = FlowTask.of(flow);
         if (task.history != null) {
@@ -145,11 +150,15 @@ final class Avoidance {
         return culpritCount > 0;
     }
 
-    BitSet getAvoidedLinks() {
-        if (linkLevel >= suspectLinkSets.size() && suspectPortsByRegion.isEmpty()) {
+    boolean avoidsFaultyLinks() {
+        return !admitsFaultyLinks && linkFaults.hasFaults();
+    }
+
+    BitSet getAvoidedLinks(boolean excludesImpairedLinks) {
+        if (linkLevel >= suspectLinkSets.size() && suspectPortsByRegion.isEmpty() && !linkFaults.hasFaults()) {
             return excludedLinks;
         }
-        BitSet avoided = (BitSet) excludedLinks.clone();
+        BitSet avoided = linkFaults.addAvoidedLinks(excludedLinks, avoidsFaultyLinks(), excludesImpairedLinks);
         if (linkLevel < suspectLinkSets.size()) {
             avoided.or(suspectLinkSets.get(linkLevel));
         }
@@ -188,7 +197,11 @@ final class Avoidance {
     }
 
     /** Admits other last resorts, or returns false if no further search is allowed. */
-    boolean widen() {
+    boolean widen(boolean hasAvoidedFaultyLinks) {
+        admitsFaultyLinks = hasAvoidedFaultyLinks;
+        if (hasAvoidedFaultyLinks) {
+            return true;
+        }
         if (!admitsAllDomains() && !(isCulpritOverdue && level == getLastAvoidingLevel())) {
             level++;
         } else if (!admitsSuspectLinks()) {
@@ -202,6 +215,7 @@ final class Avoidance {
 
     /** Avoids every last resort again. */
     void reset() {
+        admitsFaultyLinks = false;
         level = 0;
         linkLevel = 0;
     }

@@ -49,7 +49,8 @@ final class FlowDemand extends Demand {
         Update running = getUpdate();
         reserve.setRank(getRank())
                 .setIsPinned(running.spec.getPinned())
-                .setExcludesImpairedLinks(running.excludesImpairedLinks);
+                .setExcludesImpairedLinks(running.excludesImpairedLinks)
+                .setAvoidsFaultyLinks(running.avoidsFaultyLinks);
         running.pinnedLegIds.forEach(reserve::addPinnedLegIds);
     }
 

@@ -175,13 +175,15 @@ final class Planner implements Allocator.Listener<FlowDemand> {
                 heldPaths.add(path.getRecord());
             }
         }
+        update.excludesImpairedLinks = move == null && flow.isCompliant();
+        update.avoidsFaultyLinks = update.restoration == null && update.avoidance.avoidsFaultyLinks();
         Negotiation.Options options = new Negotiation.Options(
                 heldPaths,
                 update.survivor == null ? null : update.survivor.getRecord(),
                 update.isSinglePath,
                 update.avoidance.getAvoidedDomains(),
                 update.restoration == null
-                        ? update.avoidance.getAvoidedLinks()
+                        ? update.avoidance.getAvoidedLinks(update.excludesImpairedLinks)
                         : update.restoration.findOtherLinks(
                                 context.parent.topology().getLinkCount()),
                 update.restoration == null ? update.avoidance.getAvoidedCrossings() : List.of(),
@@ -199,7 +201,6 @@ final class Planner implements Allocator.Listener<FlowDemand> {
             negotiation.permitEscalation(outsideView);
         }
         update.lastPathVersion = context.parent.counters().getLastVersion();
-        update.excludesImpairedLinks = move == null && flow.isCompliant();
         return negotiation;
     }
 
@@ -362,7 +363,7 @@ final class Planner implements Allocator.Listener<FlowDemand> {
                 && allocator.extendLimits(update.demand)) {
             return;
         }
-        if (update.avoidance.widen()) {
+        if (update.avoidance.widen(update.avoidsFaultyLinks)) {
             beginNegotiation(update);
         } else if (update.restoration != null) {
             restoreNextPath(update);

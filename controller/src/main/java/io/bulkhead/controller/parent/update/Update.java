@@ -85,6 +85,9 @@ final class Update {
     /** The domains offer no leg over a link that they have found lossy or slow. */
     boolean excludesImpairedLinks;
 
+    /** Nor over one that flaps, drops frames or has a slow port. */
+    boolean avoidsFaultyLinks;
+
     /** The only legs that the domains should offer, if there are any. */
     List<Long> pinnedLegIds = List.of();
 

@@ -1,0 +1,50 @@
+package io.bulkhead.controller.domain.verification;
+
+import io.bulkhead.controller.domain.ingress.IngressFlow;
+import io.bulkhead.controller.domain.ingress.IngressTable;
+import io.bulkhead.controller.domain.state.DomainContext;
+import io.bulkhead.controller.domain.transit.HopTable;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+
+/** Sums the bandwidth that each port must carry, for the comparison with its speed. */
+final class PortReservations {
+    private PortReservations() {}
+
+    static void updatePorts(DomainContext context, HopTable hops, IngressTable flows) {
+        for (LinkDirection direction : context.linkVerifier.getDirections()) {
+            direction.sender.outbound.reservedKbps = context.interior.getReservedKbps(direction.directedLink);
+            direction.receiver.inbound.reservedKbps = direction.sender.outbound.reservedKbps;
+        }
+        Int2ObjectMap<PortCondition> boundaryPorts = context.linkVerifier.ports.getBoundaryPorts();
+        Int2ObjectMap<PortCondition> accessPorts = context.linkVerifier.ports.getAccessPorts();
+        for (PortCondition port : boundaryPorts.values()) {
+            port.inbound.reservedKbps = 0;
+            port.outbound.reservedKbps = context.interior.portLoads.getReservedKbps(port.number);
+        }
+        for (PortCondition port : accessPorts.values()) {
+            port.inbound.reservedKbps = 0;
+            port.outbound.reservedKbps = 0;
+        }
+        Int2LongMap widestHopsKbps = new Int2LongOpenHashMap();
+        for (HopTable.InstalledHop hop : hops.getHops()) {
+            boundaryPorts.get(hop.entryPort).inbound.reservedKbps += hop.getReservedKbps();
+            if (!hop.getLeg().hasExitPort()) {
+                accessPorts.get(hop.getEndpoint()).outbound.reservedKbps += hop.getReservedKbps();
+                widestHopsKbps.mergeLong(hop.getEndpoint(), hop.getReservedKbps(), Math::max);
+            }
+        }
+        // A flow's standby has a hop too, and only its source knows which. So this is a lower bound.
+        for (PortCondition port : accessPorts.values()) {
+            port.outbound.reservedKbps = Math.max(port.outbound.reservedKbps / 2, widestHopsKbps.get(port.number));
+        }
+        for (IngressFlow flow : flows.getFlows()) {
+            int bandwidthKbps = flow.paths.isEmpty() ? 0 : flow.paths.get(0).bandwidthKbps;
+            accessPorts.get(flow.source.getNumber()).inbound.reservedKbps += bandwidthKbps;
+            if (flow.destination != null && bandwidthKbps > 0 && flow.paths.get(0).route == null) {
+                accessPorts.get(flow.destination.getNumber()).outbound.reservedKbps += bandwidthKbps;
+            }
+        }
+    }
+}
