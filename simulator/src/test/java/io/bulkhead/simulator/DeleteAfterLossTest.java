@@ -31,7 +31,7 @@ class DeleteAfterLossTest {
         "true, true, false, d",
         "true, true, true, d"
     })
-    void deleteStaysPendingUntilTheRestore(
+    void deleteIsConfirmedOnlyOnceTheFlowStopsForwarding(
             boolean hasRegions, boolean losesAllGroups, boolean hasOldDisks, String destinationId) {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST,
@@ -48,8 +48,10 @@ class DeleteAfterLossTest {
         fixture.putFlow(flow.toBuilder(), 5_000);
         fixture.deleteFlow(flow, 15_000);
 
-        assertThat(fixture.isForwarding(flow)).isTrue();
-        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.PENDING);
+        // Intact children take no command until the restore.
+        assertThat(fixture.isForwarding(flow)).isEqualTo(!losesAllGroups);
+        assertThat(fixture.getRecord(flow).getState())
+                .isEqualTo(losesAllGroups ? FlowState.DELETED : FlowState.PENDING);
 
         parent.saveBackup();
         parent.restoreBackup(SECOND_NS);

@@ -60,6 +60,8 @@ class FlowHistoryTest {
 
         parent.restoreBackup(1_000 * ChainFixture.MS);
         fixture.runForMs(15_000);
+        new OrphanClient(fixture).discardAllOrphans();
+        fixture.runForMs(5_000);
 
         assertThat(readHistory(flow).getEntriesList())
                 .flatMap(FlowHistory.Entry::getPathsList)

@@ -156,7 +156,9 @@ class RestoredParentTest {
             }
         }
         restoreWithTraffic(cluster.getGroup(Network.PARENT_GROUP), flows);
-        runWithTraffic(List.of(deleted));
+        runWithTraffic(hasLaterChanges ? List.of(deleted, later) : List.of(deleted));
+        new OrphanClient(scheduler, cluster).discardAllOrphans();
+        runWithTraffic(flows);
 
         assertThat(fabric.walkTables(FlowKey.of(later), false)).isNull();
         for (FlowSpec flow : flows) {
@@ -168,7 +170,7 @@ class RestoredParentTest {
     }
 
     @Test
-    void networkReturnsToTheRequestsOfTheBackup() {
+    void discardReturnsTheNetworkToTheRequestsOfTheBackup() {
         Cluster cluster = startCluster("");
         List<FlowSpec> flows = List.of(
                 createFlow(1).build(),
@@ -188,6 +190,9 @@ class RestoredParentTest {
         long lastVersion = getRecord(cluster, later).getPaths(0).getVersion();
 
         restoreWithTraffic(cluster.getGroup(Network.PARENT_GROUP), flows);
+        runWithTraffic(List.of(later));
+        new OrphanClient(scheduler, cluster).discardAllOrphans();
+        runWithTraffic(flows);
 
         assertThat(fabric.walkTables(FlowKey.of(later), false)).isNull();
         for (FlowSpec flow : flows) {
@@ -398,6 +403,9 @@ class RestoredParentTest {
         assertThat(fixture.getRecord(later).getState()).isEqualTo(FlowState.REFUSED);
 
         fixture.runForMs(8_000);
+        assertThat(fixture.isForwarding(lost)).isTrue();
+        new OrphanClient(fixture).discardAllOrphans();
+        fixture.runForMs(5_000);
         assertThat(fixture.isForwarding(lost)).isFalse();
         assertThat(fixture.isForwarding(later)).isTrue();
     }

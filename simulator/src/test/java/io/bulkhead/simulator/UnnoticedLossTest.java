@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The top group has lost state, and some of its children cannot tell. It must still remove nothing. */
 class UnnoticedLossTest {
@@ -53,18 +52,17 @@ class UnnoticedLossTest {
         assertThat(Objects.requireNonNull(fixture.cluster.getOperator().findOverview())
                         .getAlarmsList())
                 .map(Alarm::getKind)
-                .contains("parent_state_lost");
+                .contains("unknown_flows");
     }
 
     @Test
-    void restoreOfAnEmptyBackupRemovesTheRulesOfAnEarlierDeployment() {
+    void discardRemovesTheRulesOfAnEarlierDeployment() {
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "d"), 2_000);
         fixture.cluster.getGroups().forEach(group -> group.loseDisks(false, SECOND_NS));
         fixture.runForMs(15_000);
 
-        parent.saveBackup();
-        parent.restoreBackup(SECOND_NS);
-        fixture.runForMs(15_000);
+        new OrphanClient(fixture).discardAllOrphans();
+        fixture.runForMs(2_000);
 
         assertThat(fixture.isForwarding(flow)).isFalse();
         assertThat(fixture.isForwarding(fixture.putFlow(fixture.createFlow("a", "d"), 2_000)))
@@ -134,7 +132,6 @@ class UnnoticedLossTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void falseFlowInTheFirstHelloDoesNotBlockTheRegion() {
         assertThat(isNewDeploymentForwarding(true)).isTrue();
     }
@@ -209,7 +206,7 @@ class UnnoticedLossTest {
         assertThat(Objects.requireNonNull(chain.cluster.getOperator().findOverview())
                         .getAlarmsList())
                 .map(Alarm::getKind)
-                .contains("parent_state_lost");
+                .contains("unknown_flows");
     }
 
     /** The domain has issued the only later version. */

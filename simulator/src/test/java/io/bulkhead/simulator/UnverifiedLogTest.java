@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * No intact child has accepted the top group's log, so only a late switch can show that it is old. A list of switches like
@@ -54,7 +53,7 @@ class UnverifiedLogTest {
         reconnectSwitches();
 
         assertThat(chain.isForwarding(flow)).isTrue();
-        assertThat(listAlarmKinds()).contains("parent_state_lost");
+        assertThat(listAlarmKinds()).contains("unknown_flows");
     }
 
     /** The new flows take the lost flow's key and version, and one of them its port. */
@@ -103,7 +102,6 @@ class UnverifiedLogTest {
 
     /** The new flow from b to c uses the port at which the lost route enters east, and east reads that route first. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void lostHopAtAPortOfANewFlowStaysAfterEmptyDisks() {
         chain = createChain(true);
         FlowSpec flow = loseFlow(false, "d", "a0 b1 c1 d0 d1");
@@ -118,7 +116,7 @@ class UnverifiedLogTest {
         assertThat(chain.isForwarding(flow)).isTrue();
     }
 
-    /** No disk is lost, but the log records the endpoints of a0 as unread. */
+    /** No disk is lost, but a0 stays unread. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void switchThatNeverConnectedKeepsNoHopOfADeletedFlow(boolean restartsAfterDelete) {
@@ -158,16 +156,14 @@ class UnverifiedLogTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void laterFlowOfARegionStaysAcrossFailovers() {
         chain = createChain(true);
 
         assertThat(isFlowForwardingAfterFailovers()).isTrue();
     }
 
-    /** Each return to the old disks skips a random number of labels, and about one in five ends just above the flow's. */
+    /** Each return to the old disks starts at another label, and some start just above the flow's. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void laterFlowStaysAcrossFailoversAfterRepeatedReturnsToOldDisks() {
         chain.runForMs(5_000);
         chain.cluster.getGroups().forEach(Group::saveBackup);
@@ -205,7 +201,7 @@ class UnverifiedLogTest {
 
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void restoreRemovesTheLaterFlowAndEndsTheWait(boolean hasRegions, boolean hasOldDisks) {
+    void restoreKeepsTheLaterFlowUntilItIsDiscarded(boolean hasRegions, boolean hasOldDisks) {
         chain = createChain(hasRegions);
         FlowSpec flow = loseFlow(hasOldDisks, "a", "a0");
         reconnectSwitches();
@@ -213,6 +209,9 @@ class UnverifiedLogTest {
         getParent().saveBackup();
         getParent().restoreBackup(SECOND_NS);
         chain.runForMs(20_000);
+        assertThat(chain.isForwarding(flow)).isTrue();
+        new OrphanClient(chain).discardAllOrphans();
+        chain.runForMs(2_000);
 
         assertThat(chain.isForwarding(flow)).isFalse();
         assertServing();
@@ -246,9 +245,8 @@ class UnverifiedLogTest {
         assertServing();
     }
 
-    /** The restore has discarded the flow, so its entry shows no further loss. */
+    /** The restored log lacks the flow, so its entry shows no further loss. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowThatARestoreDiscardedBlocksNoChildAfterAPowerLoss() {
         chain.runForMs(5_000);
         chain.cluster.getGroups().forEach(Group::saveBackup);

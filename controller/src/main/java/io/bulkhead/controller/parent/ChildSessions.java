@@ -14,7 +14,6 @@ import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.contingency.Contingencies;
 import io.bulkhead.controller.parent.inspection.PathInspector;
 import io.bulkhead.controller.parent.recovery.ChildRecords;
-import io.bulkhead.controller.parent.recovery.ForeignRules;
 import io.bulkhead.controller.parent.recovery.LogWitnesses;
 import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.LogBatch;
@@ -77,7 +76,6 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private final Counters counters;
     private final ChildRecords records;
     private final LogWitnesses witnesses;
-    private final ForeignRules foreignRules;
     private final BoundaryTopology topology;
     private final LogBatch batch;
     private final Children children;
@@ -103,6 +101,9 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private boolean hasUnwelcomedPeers;
     private boolean hasWaitingPeers;
 
+    /** A child's word starts at most one recovery under each leader. */
+    private boolean hasStartedRecovery;
+
     /** The children that have answered at the start of a recovery, while no session opens; otherwise null. */
     private @Nullable BitSet surveyedChildren;
 
@@ -122,7 +123,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         batch = context.batch();
         counters = context.counters();
         records = new ChildRecords(context, store);
-        foreignRules = new ForeignRules(context, records);
+        engine.recovery.orphans.table.restoreDiscards(store);
         children = context.children();
         witnesses = new LogWitnesses(children.getAll().size());
         network = context.network();
@@ -143,7 +144,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             // Children accept any log of a recovery, so these disks may be old too.
             counters.markStateLost(environment.getWallTimeMs(), environment.getRandom());
         }
-        counters.markCurrent(term);
+        counters.markCurrent(term, environment.getWallTimeMs());
         if (counters.isRecovering()) {
             startRecovery();
         }
@@ -157,13 +158,13 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         counters.markStateLost(environment.getWallTimeMs(), environment.getRandom());
         for (Child child : children.getAll()) {
             records.overrideRejection(child, 0);
-            child.setMayHaveLaterRules(false, List.of());
         }
     }
 
     private void startRecovery() {
         LOG.warn("The group has lost state, and adopts its children's paths");
         closeConnections("the parent has lost state");
+        hasStartedRecovery = true;
         surveyedChildren = new BitSet();
         warmUpEndNs = environment.getTimeNs() + SURVEY_TIMEOUT_NS;
         engine.recovery.startRecovery();
@@ -200,8 +201,8 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     }
 
     /**
-     * A region recovers by itself, since its parent has its requests. The top group has lost requests, and removes their flows
-     * only once an operator has restored a backup.
+     * A region recovers by itself, since its parent has its requests. An intact child shows that the top group has lost
+     * requests, so it waits for an operator to restore a backup.
      */
     private void handleStaleWelcome(Connection<ParentMessage> connection, Peer peer, StaleWelcome rejection) {
         if (!peer.isWelcomed || peer.hasSaidHello) {
@@ -327,39 +328,27 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         long nowNs = environment.getTimeNs();
         endSession(child, "term " + hello.getChildTerm() + " replaces it");
         extendWarmUp(child, nowNs);
-        if (hello.getHasLostState() && isRegion() && !records.isOverridden(child) && !counters.isRecovering()) {
-            markStateLost();
-            startRecovery();
-            return;
-        }
-        boolean hasReadNoDomain = foreignRules.hasReadNoDomain(child, hello);
-        witnesses.recordHello(child, hello.getHasLostState(), hasReadNoDomain);
-        if (hello.getHasLostState()) {
-            foreignRules.onStateLost(child);
-        }
-        if (hello.getHasLostState() && foreignRules.hasForeignRule(child, hello)) {
-            // The child's word blocks only itself, so it counts as no rejection.
-            awaitRestore(child);
-            return;
-        }
-        boolean needsWitness =
-                hello.getHasLostState() && !isRegion() && (!records.isOverridden(child) || child.mayHaveLaterRules());
-        if (needsWitness && foreignRules.hasLaterRule(child, hello)) {
-            child.setAlarms(List.of(STATE_LOST));
-            witnesses.recordRejection(child);
-        }
-        if (needsWitness && !witnesses.isLogAccepted(nowNs < warmUpEndNs)) {
+        witnesses.recordHello(child, hello.getHasLostState());
+        if (hello.getHasLostState()
+                && !isRegion()
+                && !records.isOverridden(child)
+                && !witnesses.isLogAccepted(nowNs < warmUpEndNs)) {
             peer.isWaiting = true;
             hasWaitingPeers = true;
             return;
         }
-        boolean isLogUnverified = !isRegion() && !counters.isRecovering() && !witnesses.hasAcceptingChild();
-        if (isLogUnverified && needsWitness) {
-            foreignRules.markLogUnverified();
-        } else if (isLogUnverified && hasReadNoDomain && !records.isOverridden(child)) {
-            // It must not wait, since it reports a domain that it reads only in a session.
-            child.setMayHaveLaterRules(true, List.of());
+        if (hello.getHasLostState() && !child.unread.isFullyRead() && !hasStartedRecovery) {
+            // The child cannot tell whether this log is old too. Only a restore overrides the top group's intact
+            // children.
+            if (isRegion()) {
+                markStateLost();
+            } else {
+                counters.markStateLost(environment.getWallTimeMs(), environment.getRandom());
+            }
+            startRecovery();
+            return;
         }
+        engine.recovery.recordUnreadElements(child, hello, nowNs);
         if (!engine.recovery.isActive()) {
             openSession(connection, peer, hello, nowNs);
             return;
@@ -416,9 +405,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
                 nowNs);
         LOG.info("Session with domain {} opened in its term {}", child.id, hello.getChildTerm());
         decisions.onSessionOpened(child, hello.getDecisionsList());
-        foreignRules.recordUnreadSwitches(child, hello);
         engine.onSessionOpened(child, session, hello, nowNs);
-        foreignRules.onSessionOpened(child, session, hello);
         inspector.onSessionOpened(child);
         reports.handleReport(child, session, hello.getReport(), nowNs);
     }
@@ -484,8 +471,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             peers.forEach((connection, peer) -> sendWelcome(connection, peer, nowNs));
         }
         for (Child child : children.getAll()) {
-            if (child.getSession() != null
-                    && foreignRules.recordHops(child, child.getSession().listUnsentHops())) {
+            if (child.getSession() != null) {
                 child.getSession().sendOutbox(records.getLogPosition(child), nowNs);
             }
         }

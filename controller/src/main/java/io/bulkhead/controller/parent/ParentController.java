@@ -124,7 +124,8 @@ public final class ParentController implements Controller {
         reports.addListener((child, report) -> contingencies.handleReport(child, report, context.getTimeNs()));
         childSessions = new ChildSessions(context, store, engine, reports, inspector, contingencies, decisions, nowNs);
         Quarantines quarantines = new Quarantines(context, store, decisions, childSessions, inspector);
-        overviews = new OverviewBuilder(environment, topology, children, trust, network, ledger, decisions);
+        overviews = new OverviewBuilder(
+                environment, topology, children, trust, network, ledger, decisions, engine.recovery::listAlarms);
 
         gatewaySessions = new GatewaySessions(
                 environment,

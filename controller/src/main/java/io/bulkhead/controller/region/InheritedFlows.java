@@ -2,6 +2,7 @@ package io.bulkhead.controller.region;
 
 import com.google.common.collect.Iterables;
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.recovery.LaterEntries;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.InheritedFlow;
@@ -51,6 +52,8 @@ final class InheritedFlows implements RouteTable.Listener {
     /** A child's flow that the region's log lacks. Only the parent's word makes it a request. */
     private record UnknownFlow(Child child, SurveyedFlow surveyed) {}
 
+    final UnknownFlowRelay unknownFlowRelay;
+
     private final RegionContext context;
     private final FlowTable flows;
     private final UpdateEngine engine;
@@ -75,6 +78,7 @@ final class InheritedFlows implements RouteTable.Listener {
         this.routes = routes;
         this.planner = planner;
         this.report = report;
+        unknownFlowRelay = new UnknownFlowRelay(report);
         flows = context.flows();
         flows.addChangeListener(this::markChanged);
         context.routes().addListener(this);
@@ -382,6 +386,7 @@ final class InheritedFlows implements RouteTable.Listener {
     /** Adds the status of every flow, for a Hello. */
     void addStatuses(Hello.Builder hello) {
         unknownFlows.clear();
+        unknownFlowRelay.clearFlows();
         for (Child child : context.children().getAll()) {
             // These go first, because the parent assigns a match once, and an old flow may have the same one.
             engine.recovery.listUnknownFlows(child).forEach(surveyed -> addUnknownFlow(hello, child, surveyed));
@@ -403,6 +408,7 @@ final class InheritedFlows implements RouteTable.Listener {
     private void addUnknownFlow(Hello.Builder hello, Child child, SurveyedFlow surveyed) {
         long key = MIN_PROVISIONAL_KEY + unknownFlows.size();
         unknownFlows.put(key, new UnknownFlow(child, surveyed));
+        unknownFlowRelay.addFlow(child, surveyed, key);
         hello.addAdoptedFlows(createMatch(key, surveyed.getRequest()));
         report.addStatus(replacePaths(IngressStatus.newBuilder().setFlowKey(key), surveyed));
     }
@@ -416,7 +422,8 @@ final class InheritedFlows implements RouteTable.Listener {
         match.getSpecBuilder()
                 .setSource(request.getSpec().getSource())
                 .setProtocolValue(request.getSpec().getProtocolValue())
-                .setPort(request.getSpec().getPort());
+                .setPort(request.getSpec().getPort())
+                .setPriority(request.getSpec().getPriority());
         return match;
     }
 
@@ -447,12 +454,20 @@ final class InheritedFlows implements RouteTable.Listener {
             for (SurveyedFlow unknown : engine.recovery.listUnknownFlows(child)) {
                 survey.addFlowsBuilder()
                         .setRequest(createMatch(key++, unknown.getRequest()))
+                        .setRelayedRequest(LaterEntries.relayRequest(unknown))
                         .addAllPaths(Iterables.limit(unknown.getPathsList(), MAX_PATH_COUNT));
             }
             for (Flow flow : child.ingressFlows) {
                 SurveyedFlow.Builder surveyed = survey.addFlowsBuilder()
                         .setPathsRevision(flow.getPathsRevision())
                         .setRequest(createRequest(flow));
+                // The paths of an old log prove nothing about the switch.
+                SurveyedFlow deferred = engine.recovery.findDeferredFlow(flow);
+                if (deferred != null) {
+                    surveyed.addAllPaths(deferred.getPathsList())
+                            .setRelayedRequest(LaterEntries.relayRequest(deferred));
+                    continue;
+                }
                 for (Path path : flow.getPaths()) {
                     surveyed.addPathsBuilder()
                             .setVersion(path.version)

@@ -53,6 +53,9 @@ public final class Region implements Uplink.Child {
     /** Each advertisement makes the parent retry its refused flows, which adds to the load that causes timeouts. */
     private static final long READVERTISEMENT_INTERVAL_NS = 1_000 * Timing.MS;
 
+    /** Each check visits every link and endpoint. */
+    private static final long UNREAD_CHECK_INTERVAL_NS = 100 * Timing.MS;
+
     private final RegionContext context;
     private final DecisionLog decisions;
 
@@ -76,7 +79,8 @@ public final class Region implements Uplink.Child {
     private final Uplink uplink;
     private final CulpritSets culpritSets;
     private final TokenBucket readvertisementLimit = new TokenBucket(1, READVERTISEMENT_INTERVAL_NS);
-    private long unreadCountAtHello;
+    private final TokenBucket unreadCheckLimit = new TokenBucket(1, UNREAD_CHECK_INTERVAL_NS);
+    private int unreadCountAtHello;
 
     /** Legs that were rejected may be usable again, although the costs are unchanged. */
     private boolean hasNewLegs;
@@ -136,6 +140,7 @@ public final class Region implements Uplink.Child {
     private void onChildReport(Child child, Report childReport) {
         interruptions.onChildReport(child, childReport);
         relay.onChildReport(child, childReport);
+        flows.unknownFlowRelay.onChildReport(child, childReport);
         if (childReport.getRepliesCount() > 0 && planner.takeTimeout(child.number)) {
             hasNewLegs = true;
         }
@@ -148,7 +153,10 @@ public final class Region implements Uplink.Child {
         hasNewLegs |= culpritSets.removeObsoleteSets(nowNs);
         StateRecovery recovery = context.engine().recovery;
         if (recovery.takeNewUnknownFlow()
-                || (recovery.isReadAwaited() && recovery.countUnread() < unreadCountAtHello)) {
+                || (recovery.isReadAwaited()
+                        && unreadCountAtHello > 0
+                        && unreadCheckLimit.tryAcquire(nowNs)
+                        && addUnreadElements(Hello.newBuilder()) < unreadCountAtHello)) {
             uplink.closeOpenSession("the region has read a child that the parent awaits");
         }
         if (decisions.takeNewAdoption()) {
@@ -168,7 +176,7 @@ public final class Region implements Uplink.Child {
         commands.getDecisionsList().forEach(operationRelay::applyDecision);
         commands.getAssignmentsList().forEach(flows::assignFlow);
         if (commands.hasUnreadKbps()) {
-            context.engine().recovery.setReadAwaited(commands.getUnreadKbps() > 0);
+            context.engine().recovery.setReadAwaited(commands.getUnreadKbps() > 0 || commands.getAwaitsRead());
         }
         losses.applyCommands(commands, nowNs);
         commands.getRemovedFlowsList().forEach(flows::removeFlow);
@@ -267,8 +275,7 @@ public final class Region implements Uplink.Child {
 
     @Override
     public void describeState(Hello.Builder hello, long nowNs) {
-        unreadCountAtHello = context.engine().recovery.countUnread();
-        context.engine().recovery.describeUnread(hello);
+        unreadCountAtHello = addUnreadElements(hello);
         routes.addHops(hello);
         flows.addStatuses(hello);
         relay.addPorts();
@@ -277,6 +284,12 @@ public final class Region implements Uplink.Child {
         operationRelay.addDrainedLegs(true, nowNs);
         findingRelay.addFindings(true, nowNs);
         hello.setReport(report.takeReport());
+    }
+
+    /** Returns their number. */
+    private int addUnreadElements(Hello.Builder hello) {
+        context.engine().recovery.describeUnread(hello);
+        return hello.getUnreadPortsCount() + hello.getUnreadEndpointsCount();
     }
 
     @Override

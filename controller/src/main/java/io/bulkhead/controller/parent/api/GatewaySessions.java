@@ -127,6 +127,8 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
                 }
             }
             case GET_INGRESS_USAGE -> reply.setIngressUsage(requests.getIngressUsage());
+            case LIST_ORPHANS -> reply.setOrphanPage(requests.listOrphans(message.getListOrphans()));
+            case DISCARD_ORPHANS -> reply.setSubmitReply(requests.discardOrphans(message.getDiscardOrphans()));
             case GET_OVERVIEW -> reply.setOverview(createOverview());
             case SET_QUARANTINE -> reply.setOutcome(setQuarantine(message.getSetQuarantine()));
             default ->

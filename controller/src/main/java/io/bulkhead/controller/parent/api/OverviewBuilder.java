@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.api;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
@@ -9,6 +10,7 @@ import io.bulkhead.controller.parent.child.DecisionLog;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.model.BoundaryLink;
+import io.bulkhead.model.network.LinkCapacities;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.AlarmLimits;
 import io.bulkhead.protocol.ChildAlarm;
@@ -25,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the domains, boundary links and present alarms for operators. */
@@ -39,6 +42,7 @@ public final class OverviewBuilder {
     private final AbstractNetwork network;
     private final BoundaryLedger ledger;
     private final DecisionLog decisions;
+    private final Supplier<List<Alarm>> recoveryAlarms;
     private Map<String, Alarm> alarmsByKey = Map.of();
 
     public OverviewBuilder(
@@ -48,7 +52,9 @@ public final class OverviewBuilder {
             TrustRegistry trust,
             AbstractNetwork network,
             BoundaryLedger ledger,
-            DecisionLog decisions) {
+            DecisionLog decisions,
+            Supplier<List<Alarm>> recoveryAlarms) {
+        this.recoveryAlarms = recoveryAlarms;
         this.decisions = decisions;
         this.environment = environment;
         this.topology = topology;
@@ -83,6 +89,7 @@ public final class OverviewBuilder {
                     .setDrained(network.getDrainedLinks().get(link.getNumber()))
                     .setReservedAToBKbps(ledger.getReservedKbps(2 * link.getNumber()))
                     .setReservedBToAKbps(ledger.getReservedKbps(2 * link.getNumber() + 1)));
+            addOvercommitmentAlarm(alarms, link);
             if (state == LinkStatus.State.DOWN) {
                 addAlarm(alarms, "link_down", link.getId(), "a domain at its end reports it down");
             } else if (state == LinkStatus.State.UNCONFIRMED
@@ -91,8 +98,7 @@ public final class OverviewBuilder {
                 addAlarm(alarms, "link_unconfirmed", link.getId(), "its two ends do not corroborate each other");
             }
         }
-        environment
-                .listReplicaAlarms()
+        Iterables.concat(environment.listReplicaAlarms(), recoveryAlarms.get())
                 .forEach(alarm -> addAlarm(
                         alarms,
                         alarm.getKind(),
@@ -102,6 +108,15 @@ public final class OverviewBuilder {
                         List.of()));
         alarmsByKey = alarms;
         return overview.addAllAlarms(alarms.values());
+    }
+
+    private void addOvercommitmentAlarm(Map<String, Alarm> alarms, BoundaryLink link) {
+        long reservedKbps = Math.max(
+                ledger.getReservedKbps(2 * link.getNumber()), ledger.getReservedKbps(2 * link.getNumber() + 1));
+        if (LinkCapacities.isOvercommitted(link, reservedKbps)) {
+            String detail = LinkCapacities.describeOvercommitment(link.hasReservableKbps(), link.getReservableKbps());
+            addAlarm(alarms, "link_overcommitted", link.getId(), detail);
+        }
     }
 
     /** A region that is down, or has lost its disks, reports alarms that lack the latest decisions about its domains. */

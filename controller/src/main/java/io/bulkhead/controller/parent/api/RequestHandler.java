@@ -8,6 +8,7 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.controller.parent.update.StateRecovery;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FieldErrors;
@@ -16,8 +17,11 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.protocol.DiscardOrphans;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.IngressUsage;
+import io.bulkhead.protocol.ListOrphans;
+import io.bulkhead.protocol.OrphanPage;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.protocol.SubmitReply;
@@ -38,6 +42,9 @@ public final class RequestHandler {
 
     /** The revision of a flow that a dry run has changed. No precondition names it. */
     private static final long UNISSUED_REVISION = -1;
+
+    private static final Outcome UNKNOWN_ORPHAN =
+            buildError(Outcome.Code.NOT_FOUND, "id", "", "is not a present orphan");
 
     private final BoundaryTopology topology;
     private final Children children;
@@ -100,6 +107,25 @@ public final class RequestHandler {
         return usage.build();
     }
 
+    OrphanPage listOrphans(ListOrphans request) {
+        return engine.recovery
+                .orphans
+                .table
+                .listOrphans(request)
+                .addAllUnreadDomains(engine.recovery.listUnreadChildren())
+                .build();
+    }
+
+    /** The reply must not be sent before this step is committed. */
+    SubmitReply discardOrphans(DiscardOrphans request) {
+        SubmitReply.Builder reply = SubmitReply.newBuilder();
+        for (String id : request.getIdsList()) {
+            reply.addOutcomes(
+                    engine.recovery.orphans.discardOrphan(id) ? Outcome.getDefaultInstance() : UNKNOWN_ORPHAN);
+        }
+        return reply.build();
+    }
+
     private boolean changesStoredFlow(FlowChange change) {
         Flow stored = flows.findById(change.hasPut() ? change.getPut().getId() : change.getDelete());
         return stored != null && !stored.getSpec().equals(change.getPut());
@@ -123,7 +149,8 @@ public final class RequestHandler {
         if (!meetsPrecondition(change, revision)) {
             return buildMismatch(change, revision);
         }
-        if (stored != null && spec.equals(stored)) {
+        // A new revision replaces the orphan that has superseded the stored one.
+        if (stored != null && spec.equals(stored) && (isDryRun || !StateRecovery.isSuperseded(getFlow(spec.getId())))) {
             return buildAcceptance(isDryRun ? 0 : revision);
         }
         Outcome rejection = admitPut(spec, stored, overlay, quota);

@@ -195,7 +195,7 @@ public final class AbstractNetwork {
         }
         ports[exit] = status;
         if (status.getSentToken() != 0 || status.getDown()) {
-            child.markPortRead(link);
+            child.unread.markPortWorking(link);
         }
         if (isCorroborated(link)) {
             claims[child.number].hasPortChanges |= !usableLinks.get(link);

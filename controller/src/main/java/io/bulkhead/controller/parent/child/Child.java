@@ -11,10 +11,8 @@ import io.bulkhead.protocol.MemberStatus;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.BoundaryTopology;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One domain or region below this parent, across its sessions. */
@@ -54,12 +52,8 @@ public final class Child {
     /** The same for its late reports. They must not use up the allowance of the answers that they cause. */
     public final TokenBucket lateLinkScanLimit = TokenBucket.withRate(50_000, 20_000);
 
-    /** The ports that it has reported as working to this leader, so it has read their switches. */
-    private final BitSet readPorts = new BitSet();
+    public final UnreadElements unread = new UnreadElements();
 
-    private List<Integer> unusedPorts = List.of();
-    private List<Integer> unverifiedPorts = List.of();
-    private boolean mayHaveLaterRules;
     private @Nullable Session session;
 
     private boolean hasHadSession;
@@ -124,36 +118,9 @@ public final class Child {
         hasRejectedLog = true;
     }
 
-    /** Returns whether the child says that the top group has lost state, or has found a foreign rule. */
+    /** Returns whether the child says that the top group has lost state. */
     public boolean isAwaitingRestore() {
         return hasRejectedLog;
-    }
-
-    /** Takes the value of {@code UnusedElements.ports}. */
-    public void setUnusedPorts(List<Integer> unusedPorts) {
-        this.unusedPorts = unusedPorts;
-    }
-
-    void markPortRead(int port) {
-        readPorts.set(port);
-    }
-
-    /** Returns whether it has switches that were never compared with a log of the top group that may be old or empty. */
-    public boolean mayHaveLaterRules() {
-        return mayHaveLaterRules;
-    }
-
-    /** {@code unverifiedPorts} are the ports of the unread switches. */
-    public void setMayHaveLaterRules(boolean mayHaveLaterRules, List<Integer> unverifiedPorts) {
-        this.mayHaveLaterRules = mayHaveLaterRules;
-        this.unverifiedPorts = unverifiedPorts;
-    }
-
-    /** Returns the ports whose switches the child has not read since the top group's log began empty, or may have become old. */
-    public List<Integer> listUnreadPorts() {
-        return Stream.concat(unusedPorts.stream(), unverifiedPorts.stream())
-                .filter(port -> !readPorts.get(port))
-                .toList();
     }
 
     /** Returns since when the child has been absent, or has owed an acknowledgement without giving any. */

@@ -7,7 +7,6 @@ import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.protocol.ChildRecord;
 import io.bulkhead.protocol.MemberLimitRecord;
-import io.bulkhead.protocol.UnusedElements;
 import io.bulkhead.protocol.Welcome;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryFilter;
@@ -39,22 +38,15 @@ public final class ChildRecords {
         counters = context.counters();
         term = context.environment().getLog().getTerm();
         records = new ChildRecord[context.topology().getDomainCount()];
-        boolean isNewTopLog = store.getTable(LogBatch.COUNTER_TABLE).isEmpty()
-                && !topology.getInventory().hasOutsideDomain();
         for (Child child : context.children().getAll()) {
             ChildRecord stored = LogBatch.parseValue(
                     ChildRecord.parser(),
                     store.getTable(LogBatch.CHILD_TABLE).getOrDefault(child.number, ByteString.EMPTY));
             records[child.number] = stored;
             child.setMaxHeapBytes(stored.getMaxHeapBytes());
-            child.setUnusedPorts(stored.getUnusedElements().getPortsList());
             child.memberLimits.loadRecords(stored.getMemberLimitsList());
             if (!stored.hasMaxLogPosition()) {
                 putRecord(child, stored.toBuilder().setMaxLogPosition(counters.getCommittedPosition()));
-            }
-            if (isNewTopLog) {
-                setUnusedElements(
-                        child, UnusedElements.newBuilder().setIsAll(true).build());
             }
         }
         counters.skipLostPositions(context.environment().getWallTimeMs());
@@ -97,14 +89,6 @@ public final class ChildRecords {
         }
     }
 
-    public UnusedElements getUnusedElements(Child child) {
-        return records[child.number].getUnusedElements();
-    }
-
-    public void setUnusedElements(Child child, UnusedElements unused) {
-        putRecord(child, records[child.number].toBuilder().setUnusedElements(unused));
-    }
-
     public void writeMemberLimits(Child child, long nowNs) {
         List<MemberLimitRecord> limits = child.memberLimits.takeChangedRecords(nowNs);
         if (limits != null) {
@@ -118,15 +102,11 @@ public final class ChildRecords {
         long nextTerm = Math.max(getTerm(child), Math.min(claimedTerm, MAX_CLAIMED_TERM) + 1);
         putRecord(
                 child,
-                records[child.number].toBuilder()
-                        .setTermOffset(nextTerm - term)
-                        .setMaxLogPosition(Long.MAX_VALUE)
-                        .clearUnusedElements());
+                records[child.number].toBuilder().setTermOffset(nextTerm - term).setMaxLogPosition(Long.MAX_VALUE));
     }
 
     private void putRecord(Child child, ChildRecord.Builder record) {
         records[child.number] = record.build();
-        child.setUnusedPorts(getUnusedElements(child).getPortsList());
         batch.put(LogBatch.CHILD_TABLE, child.number, records[child.number]);
     }
 }

@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,11 @@ public final class ChildSurveys {
             route = RouteRecord.newBuilder().setLabel(label);
         }
 
+        /** Returns whether its packets are dropped at a port that is read. */
+        public boolean isBroken() {
+            return !isComplete && unreadChild == null;
+        }
+
         public @Nullable RouteRecord findRoute() {
             return isComplete ? route.build() : null;
         }
@@ -105,12 +111,12 @@ public final class ChildSurveys {
         topology = context.topology();
     }
 
-    /** Returns the surveys of a group that knows of no loss: only the children that have not accepted its log are unread. */
+    /** Returns the surveys of a group that knows of no loss. They have only the unread elements. */
     public static ChildSurveys fromSessions(ParentContext context) {
         ChildSurveys surveys = new ChildSurveys(context);
         context.children().getAll().stream()
                 .filter(Child::hasHadSession)
-                .forEach(child -> surveys.hellos.put(child.number, Hello.getDefaultInstance()));
+                .forEach(child -> surveys.addHello(child, child.unread.toHello()));
         return surveys;
     }
 
@@ -160,13 +166,14 @@ public final class ChildSurveys {
     }
 
     /** Forgets the hops that the group has removed since their survey. */
-    public void retainHops(Child child, Predicate<RetainedHops.Key> isInstalled) {
+    public void retainHops(Child child, BiPredicate<RetainedHops.Key, Hop> isInstalled) {
         getHops(child.number)
                 .values()
-                .removeIf(surveyed -> !isInstalled.test(new RetainedHops.Key(child.number, surveyed.getHop())));
+                .removeIf(surveyed ->
+                        !isInstalled.test(new RetainedHops.Key(child.number, surveyed.getHop()), surveyed.getHop()));
     }
 
-    private boolean hasSurvey(int domain) {
+    public boolean hasSurvey(int domain) {
         return hellos.containsKey(domain);
     }
 
@@ -179,6 +186,15 @@ public final class ChildSurveys {
         return context.children().getAll().stream()
                 .allMatch(child -> hasSurvey(child.number)
                         && (countUnread(child) == 0 || !(child.isRegion || requiresAllSwitches)));
+    }
+
+    public boolean isFullyRead(Child child) {
+        return hasSurvey(child.number) && countUnread(child) == 0;
+    }
+
+    /** Returns whether the survey of {@code child} lists all its ingress entries, if it has one. */
+    public boolean hasAllEndpoints(Child child) {
+        return getHello(child.number).getUnreadEndpointsCount() == 0;
     }
 
     public int countUnread(Child child) {
@@ -219,23 +235,25 @@ public final class ChildSurveys {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns the hops that lead to an unread port, and those after a child that may have paths which it has not listed. */
-    public Set<RetainedHops.Key> findUndecidedHops(Predicate<Child> hasPendingFlows) {
-        BitSet uncertainChildren = new BitSet();
-        for (Child child : context.children().getAll()) {
-            uncertainChildren.set(
-                    child.number, !hasSurvey(child.number) || countUnread(child) > 0 || hasPendingFlows.test(child));
-        }
+    /**
+     * Returns the hops, among {@code keys} or after one of them, that lead to an unread port or follow a child that may have paths
+     * or hops which it has not listed.
+     */
+    public Set<RetainedHops.Key> findUndecidedHops(Set<RetainedHops.Key> keys, BitSet uncertainSources) {
         Set<RetainedHops.Key> undecided = new HashSet<>();
-        for (Child child : context.children().getAll()) {
-            for (SurveyedHop surveyed : getHops(child.number).values()) {
-                int exit = topology.findExit(child.number, surveyed.getHop().getEntryPort());
-                Trace trace = followHop(new Trace(surveyed.getHop().getRouteLabel()), child.number, surveyed);
-                if (trace.unreadChild != null
-                        || trace.hops.stream().anyMatch(this::isEntryUnread)
-                        || uncertainChildren.get(exit < 0 ? child.number : topology.getToDomain(exit))) {
-                    undecided.addAll(trace.hops);
-                }
+        for (RetainedHops.Key key : keys) {
+            SurveyedHop surveyed = getHops(key.domain()).get(key.routeLabel(), key.entryPort());
+            if (surveyed == null) {
+                continue;
+            }
+            int exit = topology.findExit(key.domain(), key.entryPort());
+            int upstream = exit < 0 ? key.domain() : topology.getToDomain(exit);
+            Trace trace = followHop(new Trace(key.routeLabel()), key.domain(), surveyed);
+            if (trace.unreadChild != null
+                    || trace.hops.stream().anyMatch(this::isEntryUnread)
+                    || uncertainSources.get(upstream)
+                    || getHello(upstream).getUnreadPortsCount() > 0) {
+                undecided.addAll(trace.hops);
             }
         }
         return undecided;

@@ -4,6 +4,7 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressOrBuilder;
+import io.bulkhead.protocol.Orphan;
 import org.jspecify.annotations.Nullable;
 
 /** What an ingress entry shows of its flow. */
@@ -24,6 +25,15 @@ public record EntryMatch(String source, int destinationIp, int protocol, int por
                 direction.getSpec().getProtocolValue(),
                 direction.getSpec().getPort(),
                 direction.isReverse());
+    }
+
+    EntryMatch(Orphan orphan) {
+        this(
+                orphan.getSource(),
+                orphan.getDestinationIp(),
+                orphan.getProtocolValue(),
+                orphan.getPort(),
+                orphan.getReverse());
     }
 
     /** Returns the direction that has both the key and the match of {@code request}. */

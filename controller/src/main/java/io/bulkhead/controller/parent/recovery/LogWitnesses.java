@@ -26,17 +26,17 @@ public final class LogWitnesses {
         acceptingChildren.clear(child.number);
     }
 
-    public void recordHello(Child child, boolean hasLostState, boolean hasReadNoDomain) {
+    public void recordHello(Child child, boolean hasLostState) {
         answeredChildren.set(child.number);
         rejectingChildren.clear(child.number);
         if (hasLostState) {
             staleChildren.set(child.number);
-        } else if (!hasReadNoDomain && (!staleChildren.get(child.number) || hasAcceptingChild())) {
+        } else if (!staleChildren.get(child.number) || hasAcceptingChild()) {
             acceptingChildren.set(child.number);
         }
     }
 
-    public boolean hasAcceptingChild() {
+    private boolean hasAcceptingChild() {
         return !acceptingChildren.isEmpty();
     }
 

@@ -1,105 +1,123 @@
 package io.bulkhead.controller.parent.recovery;
 
-import com.google.common.math.LongMath;
+import com.google.common.collect.Maps;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.protocol.Hop;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of each hop's rate that may belong to paths which a group has lost and cannot trace yet. It stays in the hop's
- * meter and in the ledger, and the hop's label is not issued.
+ * The surveyed hops that may carry paths which a group has lost: those of {@linkplain Route#isFrozen frozen} routes, and unknown
+ * ones. No command changes such a hop, its whole rate stays in the ledger, and its label is not issued.
  */
-public final class RetainedHops {
+public final class RetainedHops implements RouteTable.Listener {
     public record Key(int domain, int routeLabel, int entryPort) {
         public Key(int domain, Hop hop) {
             this(domain, hop.getRouteLabel(), hop.getEntryPort());
         }
     }
 
-    private final ParentContext context;
+    /** {@code excessKbps} is the part of the hop's rate that the known paths do not reserve. */
+    private record Retention(Hop hop, long excessKbps) {}
 
-    /** The rate of each is the excess over its known route's. */
-    private final Map<Key, Hop> excessHops = new LinkedHashMap<>();
+    private final ParentContext context;
+    private final Map<Key, Retention> retentions = new LinkedHashMap<>();
 
     public RetainedHops(ParentContext context) {
         this.context = context;
+        context.routes().addListener(this);
     }
 
     public Set<Key> getKeys() {
-        return excessHops.keySet();
+        return retentions.keySet();
+    }
+
+    /** Returns the hops with a higher rate than their known paths explain. */
+    public Set<Key> getExcessKeys() {
+        return Maps.filterValues(retentions, retention -> retention.excessKbps() > 0)
+                .keySet();
     }
 
     public boolean isRetained(int domain, Hop hop) {
-        return !excessHops.isEmpty() && excessHops.containsKey(new Key(domain, hop));
+        return !retentions.isEmpty() && retentions.containsKey(new Key(domain, hop));
     }
 
-    /** Returns the hop to send for the known paths of {@code hop}. */
-    public Hop addExcess(int domain, Hop hop) {
-        Hop excess = excessHops.isEmpty() ? null : excessHops.get(new Key(domain, hop));
-        return excess == null ? hop : addRate(excess, hop.getRateKbps());
+    public void retainHop(Key key, Hop actual) {
+        Route route = findRoute(key, actual);
+        Retention retention =
+                new Retention(actual, Math.max(0, actual.getRateKbps() - (route == null ? 0 : route.getRateKbps())));
+        retentions.put(key, retention);
+        reserveEntryLink(key, retention, 1);
+        context.routes().getLingeringLabels().add(key.routeLabel());
     }
 
-    /** Returns whether {@code actual} exceeds its known route. A region's parent knows the rate of an inherited one. */
-    public boolean retainHop(Key key, Hop actual) {
-        Route route = findRoute(key);
-        if (route != null && route.isInherited) {
-            return false;
-        }
-        Hop excess = addRate(actual, -getKnownKbps(key));
-        if (excess.getRateKbps() > 0) {
-            excessHops.put(key, excess);
-            reserveEntryLink(key, excess, 1);
-            context.routes().getLingeringLabels().add(key.routeLabel());
-        }
-        return excess.getRateKbps() > 0;
+    private Hop releaseHop(Key key) {
+        Retention retention = Objects.requireNonNull(retentions.remove(key));
+        reserveEntryLink(key, retention, -1);
+        context.routes().getLingeringLabels().remove(key.routeLabel());
+        return retention.hop();
     }
 
-    /** Returns the hops that were retained, with their whole rates. */
+    /** Returns the hops that were retained. */
     public Map<Key, Hop> releaseHops() {
         Map<Key, Hop> released = new LinkedHashMap<>();
-        excessHops.forEach((key, excess) -> {
-            released.put(key, addRate(excess, getKnownKbps(key)));
-            reserveEntryLink(key, excess, -1);
-            context.routes().getLingeringLabels().remove(key.routeLabel());
-        });
-        excessHops.clear();
+        List.copyOf(retentions.keySet()).forEach(key -> released.put(key, releaseHop(key)));
         return released;
     }
 
+    /** The released capacity may be that of a lost path. */
+    @Override
+    public void onFrozenPathReleased(Route route) {
+        listRetainedKeys(route).forEach(key -> retainHop(key, releaseHop(key)));
+    }
+
+    /** The lost paths on it have failed too. */
+    @Override
+    public void onRouteFailed(Route route) {
+        if (!retentions.isEmpty()) {
+            listRetainedKeys(route).forEach(this::releaseHop);
+        }
+    }
+
+    private List<Key> listRetainedKeys(Route route) {
+        return IntStream.range(route.getFirstHopIndex(), route.links.length)
+                .mapToObj(index -> new Key(route.domains[index + 1], route.buildHop(index)))
+                .filter(key -> {
+                    Retention retention = retentions.get(key);
+                    return retention != null && hasHop(route, key, retention.hop());
+                })
+                .toList();
+    }
+
     /** Returns the known route that has this hop. */
-    public @Nullable Route findRoute(Key key) {
+    public @Nullable Route findRoute(Key key, Hop hop) {
         Route route = context.routes().findRoute(key.routeLabel());
+        return route != null && hasHop(route, key, hop) ? route : null;
+    }
+
+    /** A region's parent answers for the legs of an inherited route. Any other leg shows that a lost log issued the label too. */
+    private boolean hasHop(Route route, Key key, Hop hop) {
         int exit = context.topology().findExit(key.domain(), key.entryPort());
-        return route != null && (exit < 0 ? route.getSourceDomain() == key.domain() : route.usesLink(exit ^ 1))
-                ? route
-                : null;
+        if (exit < 0) {
+            return route.getSourceDomain() == key.domain()
+                    && (route.isInherited || route.record.getPrefixId() == hop.getLegId());
+        }
+        int index = route.findLinkIndex(exit ^ 1);
+        return index >= 0 && (route.isInherited || route.getLegId(index) == hop.getLegId());
     }
 
-    private long getKnownKbps(Key key) {
-        Route route = findRoute(key);
-        return route == null ? 0 : route.getRateKbps();
-    }
-
-    private static Hop addRate(Hop hop, long rateKbps) {
-        return hop.toBuilder()
-                .setRateKbps(LongMath.saturatedAdd(hop.getRateKbps(), rateKbps))
-                .build();
-    }
-
-    private void reserveEntryLink(Key key, Hop excess, int sign) {
+    private void reserveEntryLink(Key key, Retention retention, int sign) {
         int exit = context.topology().findExit(key.domain(), key.entryPort());
         if (exit >= 0) {
-            context.ledger()
-                    .reserve(
-                            exit ^ 1,
-                            sign
-                                    * Math.min(
-                                            excess.getRateKbps(),
-                                            context.topology().getCapacityKbps(exit ^ 1)));
+            long capacityKbps = context.topology().getCapacityKbps(exit ^ 1);
+            context.ledger().reserve(exit ^ 1, sign * Math.min(retention.excessKbps(), capacityKbps));
         }
     }
 }

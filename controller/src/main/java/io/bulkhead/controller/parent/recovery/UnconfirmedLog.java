@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 
 /**
  * Finds where the log may lack paths while no recovery is active. A leader cannot tell old or empty disks from intact ones until
- * a child accepts its log, and the top group recovers only after a restore.
+ * a child accepts its log, and a top group that an intact child rejects recovers only after a restore.
  *
  * <p>A path on a link has a rule at both ends, so one end can confirm the link. A child that is only absent therefore blocks no
  * link to a child that has confirmed the log.
@@ -33,7 +33,8 @@ public final class UnconfirmedLog {
         BitSet untraced = new BitSet();
         BitSet unconfirmed = new BitSet();
         for (Child child : children.getAll()) {
-            unconfirmed.set(child.number, !child.hasHadSession() || child.isAwaitingRestore());
+            unconfirmed.set(
+                    child.number, !child.hasHadSession() || child.isAwaitingRestore() || child.unread.hasReadNoPort());
         }
         for (RetainedHops.Key hop : excessHops.get()) {
             // A Hello without a survey does not name the hop's exit port.
@@ -51,18 +52,15 @@ public final class UnconfirmedLog {
             List<Child> ends = List.of(
                     children.getChild(topology.getFromDomain(2 * link)),
                     children.getChild(topology.getToDomain(2 * link)));
-            boolean isUnconfirmed = ends.stream()
-                    .allMatch(end ->
-                            unconfirmed.get(end.number) || end.listUnreadPorts().contains(link));
+            boolean isUnconfirmed =
+                    ends.stream().allMatch(end -> unconfirmed.get(end.number) || end.unread.isPortUnread(link));
             ends.stream()
                     .filter(end -> isUnconfirmed || end.isAwaitingRestore())
                     .forEach(end -> untraced.set(end.number));
         }
         return children.getAll().stream()
-                .filter(child -> untraced.get(child.number)
-                        || (isSelected.test(child.number)
-                                && (unconfirmed.get(child.number)
-                                        || !child.listUnreadPorts().isEmpty())))
+                .filter(child ->
+                        untraced.get(child.number) || (isSelected.test(child.number) && unconfirmed.get(child.number)))
                 .map(child -> child.id)
                 .toList();
     }

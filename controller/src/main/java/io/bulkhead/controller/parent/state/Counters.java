@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.state;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ParentCounters;
@@ -19,7 +20,11 @@ public final class Counters {
     private final long versionBits;
     private final int minLabel;
     private final int maxLabel;
-    private boolean hasSkippedLabels;
+
+    /** As this leader found them, and so before any request that it has served. */
+    private final long initialKey;
+
+    private long initialRevision;
 
     public Counters(StoreContents store, BoundaryTopology topology) {
         int depth = topology.getInventory().getDepth();
@@ -32,6 +37,7 @@ public final class Counters {
                 : LogBatch.parseValue(ParentCounters.parser(), stored);
         values = logged.toBuilder();
         committedPosition = logged.getLogPosition();
+        initialKey = logged.getKey();
     }
 
     /** A route keeps its label in every tier below. So each tier takes three quarters of the labels that are left. */
@@ -44,16 +50,27 @@ public final class Counters {
         return term - values.getCurrentTerm() >= LeaderLog.RESTORE_TERM_INCREMENT;
     }
 
-    public void markCurrent(long term) {
-        values.setCurrentTerm(term);
+    /** Any leader may have old disks, so each starts at a pseudorandom label, away from those that a lost log issued next. */
+    public void markCurrent(long term, long wallTimeMs) {
+        if (isRestored(term)) {
+            values.setRevisionAtLoss(initialRevision);
+        }
+        long hash = Hashing.farmHashFingerprint64()
+                .newHasher()
+                .putLong(term)
+                .putLong(wallTimeMs)
+                .hash()
+                .asLong();
+        values.setCurrentTerm(term).setRouteLabel(minLabel + Math.floorMod(hash, getLabelCount()));
     }
 
-    /** Skips the keys and versions that the lost state may have issued, also in an earlier recovery, and moves away from its labels. */
+    /** Skips the keys and versions that the lost state may have issued, also in an earlier recovery. */
     public void markStateLost(long wallTimeMs, RandomGenerator random) {
+        if (!isRecovering()) {
+            values.setIsRecovering(true).setKeyBeforeLoss(initialKey).setRevisionAtLoss(initialRevision);
+        }
         skipLostKeys(wallTimeMs);
-        values.setIsRecovering(true)
-                .setKey(values.getKey() + MAX_LOST_COUNT + random.nextLong(MAX_LOST_COUNT))
-                .setRouteLabel(random.nextInt(minLabel, maxLabel));
+        values.setKey(values.getKey() + MAX_LOST_COUNT + random.nextLong(MAX_LOST_COUNT));
     }
 
     /** Its effect does not add up, so a child's unproven claim may cause it. */
@@ -61,24 +78,14 @@ public final class Counters {
         values.setKey(Math.max(values.getKey(), wallTimeMs * MAX_KEYS_PER_MS));
     }
 
-    /**
-     * Skips, once for each leader, the labels that a lost log may have issued after this one. The distance is random, since
-     * that log may have skipped too, and exceeds the range of {@link #isRecentLabel}.
-     */
-    public void skipLostLabels(RandomGenerator random) {
-        if (!hasSkippedLabels) {
-            hasSkippedLabels = true;
-            int count = getLabelCount();
-            int index = Math.max(0, values.getRouteLabel() - minLabel) + random.nextInt(count / 8, 3 * count / 8);
-            values.setRouteLabel(minLabel + index % count);
-        }
+    /** Only during a recovery: returns whether the log had not issued {@code version} before its loss. */
+    public boolean isVersionAfterLog(long version) {
+        return version > (versionBits | values.getKeyBeforeLoss());
     }
 
-    /** Returns whether {@code label} is among the latest that this log has issued. None is, once this leader has skipped labels. */
-    public boolean isRecentLabel(int label) {
-        return !hasSkippedLabels
-                && values.getRouteLabel() >= minLabel
-                && Math.floorMod(values.getRouteLabel() - label, getLabelCount()) < getLabelCount() / 16;
+    /** Only during a recovery. */
+    public boolean isRevisionAfterLoss(long revision) {
+        return revision > values.getRevisionAtLoss();
     }
 
     public boolean isRecovering() {
@@ -86,7 +93,7 @@ public final class Counters {
     }
 
     public void markRecovered() {
-        values.clearIsRecovering();
+        values.clearIsRecovering().clearKeyBeforeLoss().clearRevisionAtLoss();
     }
 
     /** Keeps the position of a group with empty disks above that of every backup. */
@@ -105,6 +112,7 @@ public final class Counters {
     void skipLostRevisionsAndSequences(long wallTimeMs) {
         values.setRevision(Math.max(values.getRevision(), getMaxRevision(wallTimeMs)))
                 .setSequence(Math.max(values.getSequence() + 1, wallTimeMs * MAX_KEYS_PER_MS));
+        initialRevision = values.getRevision();
     }
 
     /** Returns a bound of the revisions that any log has issued by {@code wallTimeMs}. */

@@ -70,6 +70,9 @@ final class Reservations {
             if (route.paths.isEmpty()) {
                 routes.removeRoute(route);
             }
+            if (route.isFrozen) {
+                routes.onFrozenPathReleased(route);
+            }
         }
     }
 

@@ -99,6 +99,9 @@ public final class Route {
     /** It has left the {@link RouteTable}, for good. */
     boolean isRemoved;
 
+    /** It is from before a loss of state, and may carry lost paths. No path joins it, and no command changes its hops. */
+    boolean isFrozen;
+
     /** Only contingency plans use it. */
     boolean isDormant;
 
@@ -154,6 +157,10 @@ public final class Route {
 
     public boolean isInUse() {
         return !isFailed && !isRemoved && !isDormant;
+    }
+
+    public boolean isFrozen() {
+        return isFrozen;
     }
 
     public boolean isRemoved() {

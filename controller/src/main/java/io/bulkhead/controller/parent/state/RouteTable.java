@@ -31,6 +31,9 @@ public final class RouteTable {
 
         /** The route still has its paths. */
         default void onRouteFailed(Route route) {}
+
+        /** The route may have been removed with it. */
+        default void onFrozenPathReleased(Route route) {}
     }
 
     private final List<Listener> listeners = new ArrayList<>();
@@ -142,8 +145,25 @@ public final class RouteTable {
 
     void markFailed(Route route) {
         route.isFailed = true;
+        route.isFrozen = false;
         closeRoute(route);
         listeners.forEach(listener -> listener.onRouteFailed(route));
+    }
+
+    public void freezeRoute(Route route) {
+        if (route.isInUse() && !route.isInherited) {
+            route.isFrozen = true;
+            closeRoute(route);
+        }
+    }
+
+    public void thawRoute(Route route) {
+        route.isFrozen = false;
+        routesByKey.putIfAbsent(route.key, route);
+    }
+
+    void onFrozenPathReleased(Route route) {
+        listeners.forEach(listener -> listener.onFrozenPathReleased(route));
     }
 
     void setImpairment(Route route, @Nullable Impairment impairment) {

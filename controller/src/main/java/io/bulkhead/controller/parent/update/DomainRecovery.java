@@ -154,10 +154,10 @@ final class DomainRecovery {
 
     void sendUnreadBandwidth() {
         if (!unreadPorts.isEmpty() || !unreadEndpoints.isEmpty()) {
-            // A parent that has lost state needs a new Hello for each switch, whatever it knows to be there.
-            session.getOutbox()
-                    .setUnreadKbps(
-                            Math.max(unreadKbps, context.parent.counters().isRecovering() ? 1 : 0));
+            // A region's new Hello interrupts the updates of all its domains, so only a recovery asks for that.
+            boolean awaitsRead =
+                    context.parent.counters().isRecovering() || !(child.isRegion || child.unread.isFullyRead());
+            session.getOutbox().setUnreadKbps(unreadKbps).setAwaitsRead(awaitsRead);
         }
     }
 }

@@ -4,9 +4,12 @@ import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.recovery.RetainedHops;
+import io.bulkhead.controller.parent.recovery.RetainedLabels;
+import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowLog;
 import io.bulkhead.controller.parent.state.PathEditor;
 import io.bulkhead.controller.parent.state.RequestEditor;
+import java.util.function.Consumer;
 
 /** The components that the steps of an update share. */
 final class EngineContext {
@@ -21,7 +24,11 @@ final class EngineContext {
     final Implications implications;
     final RerouteTimeline timeline;
     final RetainedHops retainedHops;
+    final RetainedLabels retainedLabels;
     final HopSender hops;
+
+    /** Gets each direction of a flow that an operator has just added. */
+    Consumer<Flow> creationListener = direction -> {};
 
     EngineContext(ParentContext parent) {
         this.parent = parent;
@@ -37,6 +44,7 @@ final class EngineContext {
 
         timeline = new RerouteTimeline(parent.environment());
         retainedHops = new RetainedHops(parent);
+        retainedLabels = new RetainedLabels(parent);
         hops = new HopSender(children, parent.routes(), retainedHops);
     }
 }

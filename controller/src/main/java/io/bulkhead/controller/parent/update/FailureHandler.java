@@ -52,7 +52,7 @@ public final class FailureHandler {
         this.updates = updates;
         this.lossListener = lossListener;
         validator = new PathValidator(context);
-        notices = new FailureNotices(context.parent);
+        notices = new FailureNotices(context.parent, context.retainedLabels);
         damagedFlows = new DelayQueue<>(context.settings.pendingDelayNs());
         slowRepairs = new DelayQueue<>((MAX_PENDING_DELAY_MULTIPLE - 1) * context.settings.pendingDelayNs());
     }

@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.recovery.RetainedLabels;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
@@ -39,12 +40,14 @@ public final class FailureNotices implements RouteTable.Listener {
 
     private final ParentContext parent;
     private final BoundaryTopology topology;
+    private final RetainedLabels retainedLabels;
     private final Map<Integer, Failure> failuresByLabel = new LinkedHashMap<>();
     private final Map<Integer, TokenBucket> relayLimits = new HashMap<>();
     private Consumer<UpstreamNotice> upwardSender = notice -> {};
     private long repeatedNs;
 
-    FailureNotices(ParentContext parent) {
+    FailureNotices(ParentContext parent, RetainedLabels retainedLabels) {
+        this.retainedLabels = retainedLabels;
         this.parent = parent;
         topology = parent.topology();
         repeatedNs = parent.getTimeNs();
@@ -65,7 +68,7 @@ public final class FailureNotices implements RouteTable.Listener {
         failuresByLabel.put(route.label, failure);
         Session source = parent.children().findSession(route.getSourceDomain());
         if (source != null) {
-            source.getOutbox().addFailedRoutes(route.label);
+            retainedLabels.sendFailedRoute(route.getSourceDomain(), source, route.label);
             awaitAcknowledgement(source, failure);
         }
     }

@@ -57,7 +57,7 @@ final class HopSender {
     void sendHops(List<Route> changedRoutes, long nowNs) {
         removals.drainDue(nowNs, this::sendRemoval);
         for (Route route : changedRoutes) {
-            if (route.isRemoved() && isAdoptedAgain(route)) {
+            if (route.isFrozen() || (route.isRemoved() && isAdoptedAgain(route))) {
                 continue;
             }
             if (route.isInherited) {
@@ -72,14 +72,14 @@ final class HopSender {
             for (int index = route.getFirstHopIndex(); index < route.links.length; index++) {
                 int domain = route.domains[index + 1];
                 Session session = children.findSession(domain);
-                if (session == null) {
+                Hop hop = route.buildHop(index);
+                if (session == null || (!route.isInherited && retainedHops.isRetained(domain, hop))) {
                     continue;
                 }
-                Hop hop = route.buildHop(index);
-                if (lingers && !retainedHops.isRetained(domain, hop)) {
+                if (lingers) {
                     addLingeringHop(domain, session, hop, nowNs);
                 } else {
-                    session.getOutbox().addHops(retainedHops.addExcess(domain, hop));
+                    session.getOutbox().addHops(hop);
                 }
             }
         }

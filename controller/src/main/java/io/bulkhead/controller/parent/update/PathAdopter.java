@@ -5,11 +5,15 @@ import com.google.common.collect.Multimaps;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.recovery.ChildSurveys;
 import io.bulkhead.controller.parent.recovery.EntryMatch;
+import io.bulkhead.controller.parent.recovery.Orphans;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.InheritedFlow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.PathRecord;
@@ -31,8 +35,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the paths of an old log with those that the children forward. A path that was placed for a later request stays
- * until its flow has one for the log's request.
+ * Replaces the paths of an old log with those that the children forward. An entry that is for a later request than the top
+ * group's is not adopted, but becomes one of the {@link Orphans}.
  */
 final class PathAdopter {
     /**
@@ -42,13 +46,21 @@ final class PathAdopter {
      */
     record Remainder(Map<Flow, SurveyedFlow> deferredFlows, List<SurveyedFlow> unknownFlows) {}
 
+    private static final Refusal SUPERSEDED = Refusal.newBuilder()
+            .setReason(RefusalReason.ORPHAN)
+            .setDetail(
+                    "its switch forwards a later entry, which the parent has lost; put the flow again, or discard that orphan")
+            .build();
+
     private final EngineContext context;
     private final ChildSurveys surveys;
+    private final Orphans orphans;
 
     /** By route label: the bandwidth of the paths that have been added. */
     private final Int2LongOpenHashMap addedKbps = new Int2LongOpenHashMap();
 
-    PathAdopter(EngineContext context, ChildSurveys surveys) {
+    PathAdopter(EngineContext context, ChildSurveys surveys, Orphans orphans) {
+        this.orphans = orphans;
         this.context = context;
         this.surveys = surveys;
     }
@@ -63,12 +75,20 @@ final class PathAdopter {
             Ingress request = surveyed.getRequest();
             Flow keyed = EntryMatch.findFlow(context.parent.flows(), request);
             Flow direction = keyed != null ? keyed : selectFlow(flowsByMatch.get(new EntryMatch(request)), surveyed);
-            if (direction == null || !absentFlows.remove(direction)) {
+            if (direction != null && isSuperseded(direction, surveyed)) {
+                unknownFlows.add(surveyed);
+                if (!direction.isDeleteRequested() && absentFlows.remove(direction)) {
+                    refuseFlow(direction);
+                }
+            } else if (direction == null || !absentFlows.remove(direction)) {
                 unknownFlows.add(surveyed);
             } else if (StateRecovery.isUnsurveyed(direction)
                     && !tryAdoptFlow(direction, surveyed, unconfirmedKeys.contains(request.getFlowKey()), nowNs)) {
                 deferredFlows.put(direction, surveyed);
             }
+        }
+        if (!context.parent.topology().getInventory().hasOutsideDomain()) {
+            orphans.replaceEntries(child, unknownFlows, deferredFlows.keySet(), surveys);
         }
         // The parent may yet recognize an unknown entry as one of these flows.
         unknownFlows.stream()
@@ -79,15 +99,29 @@ final class PathAdopter {
         Set<Integer> unknownLabels = collectRouteLabels(unknownFlows);
         for (Flow direction : absentFlows) {
             // A region's old log may have a flow that was deleted since, which it must not route again.
-
             if (StateRecovery.isUnsurveyed(direction)
                     && !needsAssignment(direction)
                     && !sharesRoute(direction, unknownLabels)
+                    && !orphans.hasForeignKey(direction)
                     && !surveys.isEndpointUnread(direction.source)) {
                 resumeFlow(direction);
             }
         }
         return new Remainder(deferredFlows, unknownFlows);
+    }
+
+    private boolean isSuperseded(Flow direction, SurveyedFlow surveyed) {
+        return direction.getInherited() == null
+                && (StateRecovery.isUnsurveyed(direction) || direction.isDeleteRequested())
+                && orphans.supersedesFlow(surveyed, direction);
+    }
+
+    /** The switch does not have the logged paths. Their routes are frozen, so the entry keeps whatever it uses of them. */
+    private void refuseFlow(Flow direction) {
+        FlowTask.of(direction).unsurveyedChild = context.children.getSource(direction);
+        direction.copyHeldPaths().forEach(context.paths::releasePath);
+        context.paths.withdrawCommit(direction);
+        context.log.publishState(direction.owner, FlowState.REFUSED, SUPERSEDED);
     }
 
     /** A deleted flow and its successor can have one match, and a region's log may lack the successor. */
@@ -229,7 +263,11 @@ final class PathAdopter {
         // A partner for the path cannot be found before an inspection has supplied its SRLGs.
         FlowTask task = FlowTask.of(direction.owner);
         task.pausedUntilNs = nowNs + context.settings.deadlineNs();
+        boolean isRouteKnown = context.parent.routes().findRoute(listed.getRouteLabel()) != null;
         Path path = context.paths.addKnownPath(direction, record.build(), PathState.LIVE, nowNs);
+        if (path.route != null && !isRouteKnown) {
+            context.parent.routes().freezeRoute(path.route);
+        }
         task.uninspectedPaths =
                 Stream.concat(task.uninspectedPaths.stream(), Stream.of(path)).toList();
         return path;

@@ -315,7 +315,9 @@ final class Reconciler {
             health.setFinding(flow, flow.source.getDomain(), HealthTracker.REMOVAL_UNCONFIRMED);
             return;
         }
-        boolean isUnchanged = FlowTask.of(flow).generation == wait.generation() && flow.getEpoch() == wait.epoch();
+        boolean isUnchanged = !StateRecovery.isSuperseded(flow)
+                && FlowTask.of(flow).generation == wait.generation()
+                && flow.getEpoch() == wait.epoch();
         Child unsurveyed = findUnsurveyedChild(flow) != null ? findUnsurveyedChild(flow) : awaitMembers(flow);
         if (isUnchanged && !flow.isCompliant() && unsurveyed != null) {
             refusals.publishUnavailable(flow, unsurveyed, "has not described its paths since a loss of state");

@@ -32,7 +32,10 @@ public final class Requests {
             requestDelete(predecessor);
             context.requests.supersedeFlow(predecessor);
         }
-        return modifyFlow(context.requests.addFlow(spec), spec);
+        Flow flow = context.requests.addFlow(spec);
+        long revision = modifyFlow(flow, spec);
+        flow.getDirections().forEach(context.creationListener);
+        return revision;
     }
 
     /** Returns the new revision. {@code spec} must have the flow's match. */

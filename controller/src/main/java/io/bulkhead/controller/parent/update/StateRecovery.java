@@ -6,19 +6,21 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.recovery.ChildSurveys;
 import io.bulkhead.controller.parent.recovery.EntryMatch;
+import io.bulkhead.controller.parent.recovery.Orphans;
+import io.bulkhead.controller.parent.recovery.RecoveryAlarms;
 import io.bulkhead.controller.parent.recovery.RetainedHops;
 import io.bulkhead.controller.parent.recovery.UnconfirmedLog;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.EndpointEntry;
-import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.SurveyedFlow;
-import io.bulkhead.protocol.SurveyedPath;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the paths of a group that has lost state from its children's surveys. It waits for no child: a flow that cannot
- * be adopted yet is not updated, and the hops that it may use are {@linkplain RetainedHops retained}.
+ * be adopted yet is not updated, and the hops that it may use are {@linkplain RetainedHops retained}. A flow that the log lacks
+ * stays until a region's parent assigns or removes it. In the top group it is one of the {@link Orphans}, and an operator decides.
  *
  * <p>A flow is adopted only while its source has no session, from the survey in its latest Hello. So whatever may allow an
  * adoption ends the source's session.
@@ -75,19 +78,29 @@ public final class StateRecovery {
         }
     }
 
+    public final Orphans orphans;
+
     private final EngineContext context;
     private final UnconfirmedLog unconfirmedLog;
+    private final RecoveryAlarms alarms;
     private final Map<Child, Source> sources = new LinkedHashMap<>();
     private final Set<Child> newlySurveyed = new LinkedHashSet<>();
     private Consumer<ChildSurveys> progressListener = unused -> {};
     private @Nullable ChildSurveys surveys;
     private boolean isReadAwaited;
     private boolean hasNewUnknownFlow;
+
+    /** Something other than a survey may have ended the need for a retained hop. */
+    private boolean needsReview;
+
     private long nextSurveyNs = Long.MIN_VALUE;
 
     StateRecovery(EngineContext context, UnconfirmedLog unconfirmedLog) {
         this.context = context;
         this.unconfirmedLog = unconfirmedLog;
+        orphans = new Orphans(context.parent);
+        alarms = new RecoveryAlarms(context.parent, orphans.table);
+        context.creationListener = direction -> onFlowAdded(direction, false);
     }
 
     /** {@code listener} runs before the adoption of paths, whenever a survey covers something that no earlier one did. */
@@ -98,7 +111,8 @@ public final class StateRecovery {
     /** Requires that no child has a session. */
     public void startRecovery() {
         surveys = new ChildSurveys(context.parent);
-        isReadAwaited = isRegion();
+        isReadAwaited = true;
+        List.copyOf(context.parent.routes().getRoutes()).forEach(context.parent.routes()::freezeRoute);
         for (Child child : context.children.getAll()) {
             sources.put(child, new Source());
             for (Flow direction : child.ingressFlows) {
@@ -115,6 +129,13 @@ public final class StateRecovery {
         return surveys != null;
     }
 
+    /** Must precede the session of each accepted Hello. */
+    public void recordUnreadElements(Child child, Hello hello, long nowNs) {
+        if (child.unread.recordHello(hello) && isRegion() && isReadAwaited && !isActive()) {
+            child.welcomeLimit.chargeTokens(WELCOMES_PER_PROGRESS, nowNs);
+        }
+    }
+
     public void addSurvey(Child child, Hello hello) {
         Objects.requireNonNull(surveys).addHello(child, hello);
         newlySurveyed.add(child);
@@ -125,7 +146,8 @@ public final class StateRecovery {
         ChildSurveys current = Objects.requireNonNull(surveys);
         Map<RetainedHops.Key, Hop> hops = context.retainedHops.releaseHops();
         for (Child child : Sets.difference(sources.keySet(), newlySurveyed)) {
-            current.retainHops(child, key -> hops.containsKey(key) || context.retainedHops.findRoute(key) != null);
+            current.retainHops(
+                    child, (key, hop) -> hops.containsKey(key) || context.retainedHops.findRoute(key, hop) != null);
         }
         Set<Child> progressed = new LinkedHashSet<>();
         for (Child child : newlySurveyed) {
@@ -138,14 +160,15 @@ public final class StateRecovery {
             }
         }
         if (!progressed.isEmpty()) {
-            isReadAwaited = isRegion();
+            isReadAwaited = true;
             progressListener.accept(current);
             sources.values().forEach(source -> source.needsSurvey |= !source.deferredFlows.isEmpty());
         }
-        PathAdopter adopter = new PathAdopter(context, current);
+        PathAdopter adopter = new PathAdopter(context, current, orphans);
         newlySurveyed.forEach(child -> adoptFlows(adopter, child, progressed.contains(child), nowNs));
         newlySurveyed.clear();
-        retainHops(current, hops, nowNs);
+        needsReview = false;
+        createRetainer().reviewHops(hops, findUncertainSources(current), nowNs);
     }
 
     /** The region's parent charges the region for the entries that a child has invented, so the child must pay at least that. */
@@ -195,27 +218,25 @@ public final class StateRecovery {
         return endpoint != null && Objects.requireNonNull(surveys).isEndpointUnread(endpoint);
     }
 
-    private void retainHops(ChildSurveys current, Map<RetainedHops.Key, Hop> hops, long nowNs) {
-        Set<RetainedHops.Key> undecided = current.findUndecidedHops(
-                child -> !getSource(child).pendingFlows.isEmpty());
-        sources.forEach((child, source) -> source.pendingFlows
-                .values()
-                .forEach(flow ->
-                        flow.getPathsList().forEach(path -> undecided.addAll(current.traceRoute(child, path).hops))));
-        hops.forEach((key, hop) -> {
-            if (undecided.contains(key) && context.retainedHops.retainHop(key, hop)) {
-                return;
-            }
-            Session session = context.children.findSession(key.domain());
-            Route route = context.retainedHops.findRoute(key);
-            if (session != null && route != null) {
-                context.paths.markChanged(route);
-                // Reports about the route were ignored while it was unknown.
-                session.getOutbox().setRepeatsFailures(true);
-            } else if (session != null) {
-                context.hops.removeUnknownHop(key.domain(), session, hop, nowNs);
-            }
-        });
+    private HopRetainer createRetainer() {
+        return new HopRetainer(
+                context,
+                Objects.requireNonNull(surveys),
+                child -> Iterables.concat(
+                        getSource(child).pendingFlows.values(),
+                        orphans.getEntries(child).values()));
+    }
+
+    /** Returns the children whose switches may have paths that their surveys do not list. */
+    private BitSet findUncertainSources(ChildSurveys current) {
+        BitSet uncertain = new BitSet();
+        sources.forEach((child, source) -> uncertain.set(
+                child.number,
+                !current.hasSurvey(child.number)
+                        || (isReadAwaited && !current.hasAllEndpoints(child))
+                        || source.deferredFlows.keySet().stream()
+                                .anyMatch(direction -> FlowTask.of(direction).unsurveyedChild == child)));
+        return uncertain;
     }
 
     /**
@@ -238,8 +259,9 @@ public final class StateRecovery {
                 .clearIngresses()
                 .addAllIngresses(Iterables.filter(
                         hello.getReport().getIngressesList(),
-                        status -> !pendingFlows.containsKey(status.getFlowKey())
-                                || unassignedKeys.contains(status.getFlowKey())));
+                        status -> !orphans.getEntries(child).containsKey(status.getFlowKey())
+                                && (!pendingFlows.containsKey(status.getFlowKey())
+                                        || unassignedKeys.contains(status.getFlowKey()))));
         for (SurveyedFlow flow : hello.getSurvey().getFlowsList()) {
             if (EntryMatch.findFlow(context.parent.flows(), flow.getRequest()) == null) {
                 filtered.addAdoptedFlows(flow.getRequest());
@@ -248,23 +270,11 @@ public final class StateRecovery {
         return filtered.build();
     }
 
-    /** Has {@code child} remove the pending paths that have failed or end at a missing hop. No reservation covers their packets. */
+    /** Follows the synchronization of {@code child}, and removes its discarded orphans too. */
     void shutBrokenPaths(Child child, Session session) {
-        if (surveys == null) {
-            return;
-        }
-        for (SurveyedFlow flow : getSource(child).pendingFlows.values()) {
-            for (SurveyedPath path : flow.getPathsList()) {
-                ChildSurveys.Trace trace = surveys.traceRoute(child, path);
-                Route known = context.parent.routes().findRoute(path.getRouteLabel());
-                // The label of a route in this group's old log may have been reissued.
-                boolean isBroken = known == null
-                        ? trace.findRoute() == null && trace.unreadChild == null
-                        : known.isInherited && known.isFailed();
-                if (path.getRouteLabel() != DataPlane.NO_LABEL && isBroken) {
-                    session.getOutbox().addFailedRoutes(path.getRouteLabel());
-                }
-            }
+        if (isActive()) {
+            createRetainer().shutBrokenPaths(child, session);
+            orphans.repeatRemovals(child);
         }
     }
 
@@ -280,6 +290,7 @@ public final class StateRecovery {
     public void handleReport(Child child, Report report) {
         Source source = sources.get(child);
         if (source != null) {
+            needsReview |= orphans.handleReport(child, report);
             source.needsSurvey |= report.getIngressesList().stream()
                     .filter(status -> !status.getUnconfirmed())
                     .map(IngressStatus::getFlowKey)
@@ -290,7 +301,6 @@ public final class StateRecovery {
     }
 
     public void onFlowAssigned(Flow flow, long pathsRevision) {
-
         if (isUnsurveyed(flow)) {
             context.paths.setLivePaths(flow, flow.getPaths(), pathsRevision);
             getSource(context.children.getSource(flow)).needsSurvey = true;
@@ -303,6 +313,9 @@ public final class StateRecovery {
             return;
         }
         nextSurveyNs = nowNs + MIN_SURVEY_INTERVAL_NS;
+        if (needsReview) {
+            applySurveys(nowNs);
+        }
         List<Child> children = context.children.getAll();
         children.stream().filter(this::needsSurvey).forEach(sessionCloser);
         if (surveys.isComplete(isReadAwaited)
@@ -310,12 +323,18 @@ public final class StateRecovery {
                 && children.stream().allMatch(this::isResolved)) {
             surveys = null;
             sources.clear();
+            context.retainedLabels.clearLabels();
+            List.copyOf(context.parent.routes().getRoutes()).stream()
+                    .filter(Route::isFrozen)
+                    .forEach(context.parent.routes()::thawRoute);
+            alarms.onRecoveryEnded(nowNs);
             context.parent.counters().markRecovered();
         }
     }
 
     /** Sets whether a region's parent has hops or flows on the unread switches that the region's Hello lacked. */
     public void setReadAwaited(boolean isAwaited) {
+        needsReview |= isReadAwaited != isAwaited;
         isReadAwaited = isAwaited;
     }
 
@@ -328,19 +347,24 @@ public final class StateRecovery {
     }
 
     private boolean needsSurvey(Child child) {
-        Set<Integer> unknownLabels =
-                PathAdopter.collectRouteLabels(getSource(child).unknownFlows.values());
-        return getSource(child).needsSurvey
+        ChildSurveys current = Objects.requireNonNull(surveys);
+        Source source = getSource(child);
+        Set<Integer> unknownLabels = PathAdopter.collectRouteLabels(source.unknownFlows.values());
+        return source.needsSurvey
+                || orphans.hasIdleEntry(child, current)
                 || child.ingressFlows.stream()
-                        .anyMatch(direction -> direction.isDeleteRequested()
-                                && isUnsurveyed(direction)
+                        .anyMatch(direction -> isUnsurveyed(direction)
+                                && (direction.isDeleteRequested()
+                                        || !(isRegion() || source.deferredFlows.containsKey(direction)))
                                 && !PathAdopter.needsAssignment(direction)
                                 && !PathAdopter.sharesRoute(direction, unknownLabels)
-                                && !Objects.requireNonNull(surveys).isEndpointUnread(direction.source));
+                                && !orphans.blocksFlow(direction)
+                                && !current.isEndpointUnread(direction.source));
     }
 
     private boolean isResolved(Child child) {
         return getSource(child).unknownFlows.isEmpty()
+                && orphans.getEntries(child).isEmpty()
                 && child.getSession() != null
                 && getSource(child).pendingFlows.isEmpty()
                 && child.ingressFlows.stream()
@@ -387,13 +411,34 @@ public final class StateRecovery {
         return FlowTask.of(direction).unsurveyedChild != null;
     }
 
-    /** Keeps a flow that a region has just added from any update, if its source may have it already. */
+    /** Returns whether {@code flow} is refused because an orphan has a later request with its match. */
+    public static boolean isSuperseded(Flow flow) {
+        return flow.getRefusal() != null
+                && flow.getRefusal().getReason() == RefusalReason.ORPHAN
+                && flow.getDirections().stream().anyMatch(StateRecovery::isUnsurveyed);
+    }
+
+    /** Returns the IDs of the children whose switches may have orphans that are not listed yet. */
+    public List<String> listUnreadChildren() {
+        ChildSurveys current = surveys;
+        return context.children.getAll().stream()
+                .filter(child -> current == null ? !child.hasHadSession() : !current.isFullyRead(child))
+                .map(child -> child.id)
+                .toList();
+    }
+
+    public List<Alarm> listAlarms() {
+        return isRegion() ? List.of() : alarms.listAlarms(listUnreadChildren());
+    }
+
+    /** Keeps a flow that has just been added from any update, if its source may have it already. */
     public void onFlowAdded(Flow flow, boolean isAssigned) {
         Child child = context.children.getSource(flow);
         if (surveys != null
                 && (isAssigned
                         || child.getSession() == null
                         || surveys.isEndpointUnread(flow.source)
+                        || orphans.hasMatch(flow)
                         || getSource(child).unknownFlows.containsKey(new EntryMatch(flow)))) {
             FlowTask.of(flow).unsurveyedChild = child;
         }
@@ -425,17 +470,7 @@ public final class StateRecovery {
     /** Adds to a region's Hello the ports and endpoints at which it may have hops and flows that it does not list. */
     public void describeUnread(Hello.Builder hello) {
         (surveys != null ? surveys : ChildSurveys.fromSessions(context.parent))
-                .describeUnread(hello, context.retainedHops.getKeys());
-    }
-
-    /** Returns a number that falls when {@link #describeUnread} would list less. */
-    public long countUnread() {
-        long count = 0;
-        for (Child child : context.children.getAll()) {
-            count += child.hasHadSession() ? 0 : Integer.MAX_VALUE;
-            count += surveys == null ? 0 : surveys.countUnread(child);
-        }
-        return count;
+                .describeUnread(hello, context.retainedHops.getExcessKeys());
     }
 
     private Source getSource(Child child) {

@@ -46,7 +46,7 @@ final class Synchronizer {
      */
     private @Nullable List<Reduction> deferredReductions = new ArrayList<>();
 
-    /** The labels whose excess hops begin at a child that rejects the log, or may yet. A liar can thus keep only routes that cross it. */
+    /** The labels whose excess hops begin at a child that rejects the log. A liar can thus keep only routes that cross it. */
     private final Map<Integer, Child> disputedLabels = new LinkedHashMap<>();
 
     private final List<Reduction> disputedReductions = new ArrayList<>();
@@ -86,11 +86,7 @@ final class Synchronizer {
         int exit = topology.findExit(reduction.domain(), reduction.hop().getEntryPort());
         Child upstream = exit < 0 ? null : context.children.getChild(topology.getToDomain(exit));
         int label = reduction.hop().getRouteLabel();
-        // A switch that has never connected marks its domain too, and must not keep the hops of this log's own routes.
-        boolean isOwnLabel = context.parent.counters().isRecentLabel(label);
-        if (upstream != null
-                && (upstream.isAwaitingRestore() || (upstream.mayHaveLaterRules() && !isOwnLabel))
-                && disputedLabels.putIfAbsent(label, upstream) == null) {
+        if (upstream != null && upstream.isAwaitingRestore() && disputedLabels.putIfAbsent(label, upstream) == null) {
             routes.getLingeringLabels().add(label);
         }
     }
@@ -113,7 +109,7 @@ final class Synchronizer {
                 .toList();
     }
 
-    /** {@code child} has accepted the log after all, as a released liar does, or has read more switches. A hop may be disputed again. */
+    /** {@code child} has accepted the log after all, as a released liar does. A hop may be disputed again. */
     private void endDisputes(Child child) {
         Set<Integer> labels = Maps.filterValues(disputedLabels, child::equals).keySet();
         labels.forEach(routes.getLingeringLabels()::remove);
@@ -190,19 +186,14 @@ final class Synchronizer {
         } else if (isMissing) {
             // A leg cannot be recreated from its ID, and an earlier leader may have shut the route.
             failures.failRoute(route, "domain " + context.children.getChild(domain).id + " lacks their hop", nowNs);
+        } else if (route.isFrozen()) {
+            return;
         } else if (deferredReductions != null
                 && Objects.requireNonNull(actual).getRateKbps() > expected.getRateKbps()) {
             reduceHop(domain, session, actual, () -> context.paths.markChanged(route));
-        } else if (!Objects.equals(expected, actual) && !hasUnsurveyedPath(route)) {
-            session.getOutbox().addHops(context.retainedHops.addExcess(domain, expected));
+        } else if (!Objects.equals(expected, actual)) {
+            session.getOutbox().addHops(expected);
         }
-    }
-
-    /** Such a path may be gone, and its capacity in the child may have another user. */
-    private boolean hasUnsurveyedPath(Route route) {
-        return context.parent.counters().isRecovering()
-                && !route.isInherited
-                && route.paths.stream().anyMatch(path -> StateRecovery.isUnsurveyed(path.direction));
     }
 
     private static long getHopKey(Hop hop) {
@@ -217,7 +208,7 @@ final class Synchronizer {
             statuses.putIfAbsent(status.getFlowKey(), status);
             Flow flow = context.parent.flows().findByKey(status.getFlowKey());
             if (child.isRegion && status.getUnconfirmed() && (flow == null || flow.isDeleteRequested())) {
-                shutUnknownRoutes(status, session);
+                shutUnknownRoutes(child, status, session);
             }
             if (flow == null || flow.getState() == FlowState.DELETED || flow.isRemoved()) {
                 context.parent.batch().runAfterCommit(() -> session.getOutbox().addRemovedFlows(status.getFlowKey()));
@@ -247,10 +238,10 @@ final class Synchronizer {
     }
 
     /** A region that has lost state removes a flow only after a survey, but the capacity of these routes is free already. */
-    private void shutUnknownRoutes(IngressStatus status, Session session) {
+    private void shutUnknownRoutes(Child child, IngressStatus status, Session session) {
         for (LivePath live : Iterables.limit(status.getPathsList(), 2)) {
             if (live.getRouteLabel() != DataPlane.NO_LABEL && routes.findRoute(live.getRouteLabel()) == null) {
-                session.getOutbox().addFailedRoutes(live.getRouteLabel());
+                context.retainedLabels.sendFailedRoute(child.number, session, live.getRouteLabel());
             }
         }
     }
@@ -287,7 +278,7 @@ final class Synchronizer {
             // The ingress has missed the failure of a route. One that other flows use is left to UnknownPaths.
             Route route = routes.findRoute(live.getRouteLabel());
             if (live.getRouteLabel() != DataPlane.NO_LABEL && (route == null || !route.isInUse())) {
-                session.getOutbox().addFailedRoutes(live.getRouteLabel());
+                context.retainedLabels.sendFailedRoute(direction.source.getDomain(), session, live.getRouteLabel());
             }
         } else if (path.getState() == PathState.BROKEN && direction.getPaths().size() < 2) {
             // An earlier leader of the ingress reported it broken, and did not log that. This one reports it again if

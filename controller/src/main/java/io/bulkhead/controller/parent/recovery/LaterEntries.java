@@ -1,0 +1,63 @@
+package io.bulkhead.controller.parent.recovery;
+
+import com.google.common.hash.Hashing;
+import io.bulkhead.controller.parent.state.Counters;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.QueueClasses;
+import io.bulkhead.protocol.RelayedRequest;
+import io.bulkhead.protocol.SurveyedFlow;
+import io.bulkhead.protocol.SurveyedPath;
+
+/** Tells whether a surveyed entry is for a later request than the top group's log has for its match. */
+public final class LaterEntries {
+    private LaterEntries() {}
+
+    public static boolean isLater(SurveyedFlow entry, Flow direction, Counters counters) {
+        long revision = getRevision(entry);
+        if (revision != 0) {
+            return revision > direction.getRevision()
+                    && (direction.isDeleteRequested() || getSpecHash(entry) != hashSpec(direction.getSpec()));
+        }
+        // A switch shows no revision, so only a request that was made since the loss is known to be the later one.
+        return !counters.isRevisionAfterLoss(direction.getRevision())
+                && entry.getPathsList().stream()
+                        .filter(path -> direction.findHeldPath(path.getVersion()) == null)
+                        .anyMatch(path -> Path.isChildVersion(direction, path.getVersion())
+                                ? contradictsRequest(entry, path, direction.getSpec())
+                                : counters.isVersionAfterLog(path.getVersion()));
+    }
+
+    /** A child's versions have no order, and it replaces paths without its parent. So only the entry's form shows a modification. */
+    private static boolean contradictsRequest(SurveyedFlow entry, SurveyedPath path, FlowSpec spec) {
+        return path.getBandwidthKbps() != spec.getBandwidthKbps()
+                || QueueClasses.fromPriority(entry.getRequest().getSpec().getPriority())
+                        != QueueClasses.fromPriority(spec.getPriority())
+                || (entry.getPathsCount() > 1 && spec.getDiversityCount() == 0);
+    }
+
+    public static RelayedRequest relayRequest(SurveyedFlow entry) {
+        return RelayedRequest.newBuilder()
+                .setRevision(getRevision(entry))
+                .setSpecHash(getSpecHash(entry))
+                .build();
+    }
+
+    /** Returns the revision of the request that the entry's domain has, or 0 if it has lost that. */
+    private static long getRevision(SurveyedFlow entry) {
+        return entry.hasRelayedRequest()
+                ? entry.getRelayedRequest().getRevision()
+                : entry.getRequest().getRevision();
+    }
+
+    private static long getSpecHash(SurveyedFlow entry) {
+        return entry.hasRelayedRequest()
+                ? entry.getRelayedRequest().getSpecHash()
+                : hashSpec(entry.getRequest().getSpec());
+    }
+
+    private static long hashSpec(FlowSpec spec) {
+        return Hashing.farmHashFingerprint64().hashBytes(spec.toByteArray()).asLong();
+    }
+}
