@@ -1,34 +1,65 @@
 package io.bulkhead.controller;
 
-import io.bulkhead.model.FlowSpecs;
-import io.bulkhead.routing.RepairRanks;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.routing.Ranks;
 import java.util.Arrays;
 
-/** The bandwidth that recent failures here have taken from the parent's flows, and that it may ask for again. */
+/**
+ * What the parent may yet ask of this child after a failure here, by rank. At first that is the bandwidth that the failure
+ * took from its flows. Once the parent has heard of the failure, it is what the parent says is unresolved.
+ */
 public final class DisplacedTraffic {
-    /** The longest that a local repair waits for the parent's more urgent ones. */
-    private static final long TIMEOUT_NS = 1_000_000_000;
-
-    /** By rank. A flow counts as having no path left, until the parent's requests show otherwise. */
-    private final long[] bandwidthsKbps = new long[FlowSpecs.MAX_PRIORITY + 1];
-
+    private final long timeoutNs;
+    private final long[] bandwidthsKbps = new long[Ranks.REPAIR_COUNT];
+    private boolean isOpen;
     private long expiryNs;
+    private long queryNumber;
+    private boolean isQueryDue;
+    private long changeCount;
 
+    /** {@code timeoutNs} is the longest that the child's own repairs wait after a failure. */
+    public DisplacedTraffic(long timeoutNs) {
+        this.timeoutNs = timeoutNs;
+    }
+
+    /** The flows count as having no path left. */
     public void addBandwidth(int priority, long bandwidthKbps, long nowNs) {
-        if (sumMoreUrgent(RepairRanks.COUNT) == 0) {
-            expiryNs = nowNs + TIMEOUT_NS;
+        if (!isOpen) {
+            isOpen = true;
+            expiryNs = nowNs + timeoutNs;
         }
-        bandwidthsKbps[RepairRanks.computeRank(true, priority)] += bandwidthKbps;
+        bandwidthsKbps[Ranks.computeRank(Ranks.Urgency.DISCONNECTED, priority)] += bandwidthKbps;
+        isQueryDue = true;
     }
 
-    /** The parent asks in the order of the ranks, so it has asked for all lower ones. */
-    public void clearMoreUrgent(int rank) {
-        Arrays.fill(bandwidthsKbps, 0, Math.min(rank, bandwidthsKbps.length), 0);
+    /** {@code report} must follow or have the failures that were added. */
+    public void addQuery(Report.Builder report) {
+        if (isQueryDue) {
+            isQueryDue = false;
+            report.setDemandQuery(++queryNumber);
+        }
     }
 
-    public void clearIfExpired(long nowNs) {
-        if (nowNs - expiryNs >= 0) {
-            clearMoreUrgent(RepairRanks.COUNT);
+    public void applyCommands(Commands commands) {
+        if (isOpen && !isQueryDue && commands.getUnresolved().getQuery() == queryNumber) {
+            Arrays.setAll(
+                    bandwidthsKbps,
+                    rank -> rank < commands.getUnresolved().getBandwidthsKbpsCount()
+                            ? commands.getUnresolved().getBandwidthsKbps(rank)
+                            : 0);
+            isOpen = sumMoreUrgent(Ranks.COUNT) > 0;
+            changeCount++;
+        }
+    }
+
+    /** Nothing waits for a parent that is absent or late. */
+    public void expireTraffic(boolean hasSession, long nowNs) {
+        if (isOpen && (!hasSession || nowNs - expiryNs >= 0)) {
+            isOpen = false;
+            isQueryDue = false;
+            Arrays.fill(bandwidthsKbps, 0);
+            changeCount++;
         }
     }
 
@@ -38,5 +69,10 @@ public final class DisplacedTraffic {
             sumKbps += bandwidthsKbps[index];
         }
         return sumKbps;
+    }
+
+    /** Returns a number that changes whenever a bandwidth may have fallen. */
+    public long getChangeCount() {
+        return changeCount;
     }
 }

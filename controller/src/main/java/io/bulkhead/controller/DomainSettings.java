@@ -14,7 +14,7 @@ import io.bulkhead.model.QueueModel;
  * @param cleanupIntervalNs between the batches of work that no flow waits for, in an idle domain
  * @param maxCleanupIntervalNs the same, in a busy domain
  * @param busyReportIntervalNs between reports while commands are queued
- * @param capacityRetryIntervalNs between retries of the local flows that lacked capacity
+ *
  * @param connectTimeoutNs how long a new leader waits after one switch has connected for the next, before it goes on without the rest
  * @param maxLocalSearchesPerStep keeps steps short, so that a switchover does not wait
  * @param maxReservesPerStep the same, for the parent's searches
@@ -28,7 +28,7 @@ public record DomainSettings(
         long cleanupIntervalNs,
         long maxCleanupIntervalNs,
         long busyReportIntervalNs,
-        long capacityRetryIntervalNs,
+
         long connectTimeoutNs,
         int maxLocalSearchesPerStep,
         int maxReservesPerStep) {
@@ -43,7 +43,6 @@ public record DomainSettings(
             250 * MS,
             2_000 * MS,
             25 * MS,
-            200 * MS,
             1_500 * MS,
             32,
             64);

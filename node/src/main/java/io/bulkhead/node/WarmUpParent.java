@@ -28,7 +28,7 @@ import io.bulkhead.protocol.SideRequest;
 import io.bulkhead.protocol.Welcome;
 import io.bulkhead.protocol.allocation.ReplyReader;
 import io.bulkhead.protocol.allocation.ReserveWriter;
-import io.bulkhead.routing.RepairRanks;
+import io.bulkhead.routing.Ranks;
 import io.bulkhead.routing.Terminal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -162,7 +162,7 @@ final class WarmUpParent implements Connection<ChildMessage> {
         Reserve reserve = Reserve.newBuilder()
                 .setFlowKey(flowKey)
                 .setRequestId(flowKey)
-                .setRank(random.nextInt(RepairRanks.COUNT + 1))
+                .setRank(random.nextInt(Ranks.COUNT))
                 .setRequest(request)
                 .build();
         reserves.put(flowKey, reserve);

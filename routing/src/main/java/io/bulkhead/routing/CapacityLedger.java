@@ -52,6 +52,12 @@ public final class CapacityLedger {
         reserve(leg, -bandwidthKbps);
     }
 
+    void addResiduals(long[] changesKbps, int sign) {
+        for (int link = 0; link < residualsKbps.length; link++) {
+            residualsKbps[link] += sign * changesKbps[link];
+        }
+    }
+
     public void changeStalePathCount(Leg leg, int change) {
         for (int link : leg.links) {
             stalePathCounts[link] += change;

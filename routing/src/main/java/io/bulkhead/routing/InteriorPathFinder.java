@@ -69,6 +69,31 @@ final class InteriorPathFinder {
         }
     }
 
+    /** Returns the links that {@link #isCapacityLimited} refers to, but for the excluded ones. No credits may be in effect. */
+    FullLinks copyFullLinks() {
+        int[] links = fullLinks
+                .intStream()
+                .filter(link -> deficitsKbps[link] < CapacityLedger.EXCLUSION_KBPS / 2)
+                .toArray();
+        return new FullLinks(
+                links,
+                Arrays.stream(links)
+                        .mapToLong(link -> residualsKbps[link] + deficitsKbps[link])
+                        .toArray());
+    }
+
+    /** Returns what all links of {@code leg} would have free beside the flow. */
+    long computeFreeKbps(Leg leg) {
+        long leastKbps = Long.MAX_VALUE;
+        for (int link : leg.links) {
+            leastKbps = Math.min(leastKbps, residualsKbps[link]);
+            if (reverseResidualsKbps != null) {
+                leastKbps = Math.min(leastKbps, reverseResidualsKbps[link ^ 1]);
+            }
+        }
+        return leastKbps - bandwidthKbps;
+    }
+
     /** Returns what a link has lacked since {@link #startFlow}, or 0. */
     long getDeficitKbps(int directedLink) {
         return deficitsKbps[directedLink];

@@ -3,10 +3,9 @@ package io.bulkhead.routing;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.LegAnswer;
-import io.bulkhead.protocol.LegCredit;
 import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.allocation.ReserveRow;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -83,26 +82,41 @@ public final class InteriorRouter {
         return shortages.correctionCount;
     }
 
-    /**
-     * Finds the legs of a request. The caller first releases the flow's previous hold.
-     *
-     * @param ingressCredits the flow's first legs if its ingress is in this domain; null to take the request's word
-     * @param reverseIngressCredits the same for the reverse direction of a bidirectional flow
-     * @param findLeg returns the leg in use with an ID, or null
-     */
+    /** As {@link #answerRequest(ReserveRow, Credits, LongFunction)}, with the arguments of {@link Credits#resolveCredits}. */
     public LegOffer answerRequest(
             LegRequest request,
             @Nullable List<Reservation> ingressCredits,
             @Nullable List<Reservation> reverseIngressCredits,
             LongFunction<@Nullable Leg> findLeg) {
-        InteriorCondition.Load load = new InteriorCondition.Load(
-                Integer.toUnsignedLong(request.getBandwidthKbps()),
-                mergeCredits(request.getCreditsList(), ingressCredits, findLeg),
-                request.getBidirectional()
-                        ? mergeCredits(request.getReverseCreditsList(), reverseIngressCredits, findLeg)
-                        : null,
-                request.getKeepsReservations());
-        LegOffer offer = finder.runWithCredits(load, () -> requestSolver.solveRequest(request, findLeg));
+        return answerRequest(
+                ReserveRow.fromRequest(request),
+                Credits.resolveCredits(request, ingressCredits, reverseIngressCredits, findLeg),
+                findLeg);
+    }
+
+    /** Returns the legs that {@code row} would get if each directed link had {@code extraKbps} more, and no correction. */
+    public LegOffer findLegs(ReserveRow row, Credits credits, long[] extraKbps, LongFunction<@Nullable Leg> findLeg) {
+        ledger.addResiduals(extraKbps, 1);
+        try {
+            return finder.runWithCredits(
+                    createLoad(row, credits), () -> requestSolver.solveRequest(row, false, findLeg));
+        } finally {
+            ledger.addResiduals(extraKbps, -1);
+        }
+    }
+
+    private static InteriorCondition.Load createLoad(ReserveRow row, Credits credits) {
+        return new InteriorCondition.Load(
+                Integer.toUnsignedLong(row.bandwidthKbps()),
+                credits.forward(),
+                row.getShape().getBidirectional() ? credits.reverse() : null,
+                row.getShape().getKeepsReservations());
+    }
+
+    /** Finds the legs of a request. The caller first releases the flow's previous hold. */
+    public LegOffer answerRequest(ReserveRow reserve, Credits credits, LongFunction<@Nullable Leg> findLeg) {
+        InteriorCondition.Load load = createLoad(reserve, credits);
+        LegOffer offer = finder.runWithCredits(load, () -> requestSolver.solveRequest(reserve, true, findLeg));
         if (offer.answer().getCorrection().getCapacityLimited()) {
             shortages.correctionCount++;
             finder.watchFullLinks(shortages);
@@ -182,13 +196,16 @@ public final class InteriorRouter {
             FlowSpec spec, int sourceSwitch, int destinationSwitch, List<Reservation> credits, @Nullable Leg survivor) {
         InteriorCondition.Load load =
                 new InteriorCondition.Load(Integer.toUnsignedLong(spec.getBandwidthKbps()), credits, null, true);
-        return finder.runWithCredits(load, () -> {
+        LocalPlacement placement = finder.runWithCredits(load, () -> {
             boolean canKeepSurvivor = survivor != null
                     && survivor.getStartSwitch() == sourceSwitch
                     && survivor.getEndSwitch() == destinationSwitch
                     && isCompliant(survivor, spec, credits);
             return localFlowSolver.placeFlow(spec, sourceSwitch, destinationSwitch, canKeepSurvivor ? survivor : null);
         });
+        return placement.refusal() == null
+                ? placement
+                : new LocalPlacement(placement.legs(), placement.refusal(), finder.copyFullLinks());
     }
 
     private boolean isCompliant(Leg leg, FlowSpec spec, List<Reservation> credits) {
@@ -208,24 +225,5 @@ public final class InteriorRouter {
             }
         }
         return true;
-    }
-
-    private static List<Reservation> mergeCredits(
-            List<LegCredit> requested,
-            @Nullable List<Reservation> ingressCredits,
-            LongFunction<@Nullable Leg> findLeg) {
-        List<Reservation> knownCredits = ingressCredits == null ? List.of() : ingressCredits;
-        if (requested.isEmpty()) {
-            return knownCredits;
-        }
-        List<Reservation> credits = new ArrayList<>(knownCredits);
-        for (int index = 0; index < requested.size(); index++) {
-            LegCredit credit = requested.get(index);
-            Leg leg = credit.getFirstLeg() && ingressCredits != null ? null : findLeg.apply(credit.getLegId());
-            if (leg != null) {
-                credits.add(new Reservation(leg, Integer.toUnsignedLong(credit.getBandwidthKbps())));
-            }
-        }
-        return credits;
     }
 }

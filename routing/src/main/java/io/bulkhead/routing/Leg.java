@@ -1,5 +1,6 @@
 package io.bulkhead.routing;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,10 @@ public final class Leg {
     /** Returns a copy of the directed interior links. */
     public int[] getLinks() {
         return links.clone();
+    }
+
+    public boolean hasLink(int directedLink) {
+        return Ints.contains(links, directedLink);
     }
 
     public boolean hasExitPort() {

@@ -39,23 +39,22 @@ final class LocalFlowSolver {
             List<Leg> partner =
                     createLegs(runSearch(List.of(new InteriorSide(switches, boundUs, boundUs, survivorRisks))));
             if (!partner.isEmpty()) {
-                return new LocalPlacement(List.of(survivor, partner.get(0)), null, false);
+                return new LocalPlacement(List.of(survivor, partner.get(0)), null);
             }
         }
         if (needsPair) {
             LegSearch search = runSearch(List.of(side, side));
             if (search.isWithinTargets()) {
-                return new LocalPlacement(createLegs(search), null, false);
+                return new LocalPlacement(createLegs(search), null);
             }
             truncated = search.isTruncated();
         }
         List<Leg> single = survivor != null ? List.of(survivor) : createLegs(runSearch(List.of(side)));
         if (!needsPair && !single.isEmpty()) {
-            return new LocalPlacement(single, null, false);
+            return new LocalPlacement(single, null);
         }
         int leastLatencyUs = state.getDistancesUs(destination)[source];
-        return new LocalPlacement(
-                single, explainRefusal(spec, leastLatencyUs, !single.isEmpty(), truncated), finder.isCapacityLimited());
+        return new LocalPlacement(single, explainRefusal(spec, leastLatencyUs, !single.isEmpty(), truncated));
     }
 
     private Refusal explainRefusal(FlowSpec spec, int leastLatencyUs, boolean hasSinglePath, boolean truncated) {

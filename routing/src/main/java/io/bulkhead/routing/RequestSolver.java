@@ -5,6 +5,7 @@ import io.bulkhead.protocol.HeldLeg;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.SideRequest;
+import io.bulkhead.protocol.allocation.ReserveRow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,13 +39,14 @@ final class RequestSolver {
         legCache = new LegCache(graph);
     }
 
-    LegOffer solveRequest(LegRequest request, LongFunction<@Nullable Leg> findLeg) {
+    LegOffer solveRequest(ReserveRow row, boolean needsCorrection, LongFunction<@Nullable Leg> findLeg) {
+        LegRequest request = row.getShape();
         correctionRows.clear();
         if (!isWellFormed(request)) {
             return NO_LEG_AT_ALL;
         }
         SideRequest firstSide = request.getSides(0);
-        finder.startFlow(Integer.toUnsignedLong(request.getBandwidthKbps()));
+        finder.startFlow(Integer.toUnsignedLong(row.bandwidthKbps()));
         int sourceSwitch = findEndpointSwitch(firstSide.getTerminals(0));
         int destinationSwitch = findEndpointSwitch(firstSide.getTerminals(firstSide.getTerminalsCount() - 1));
         RiskList fixedRisks = RiskList.EMPTY;
@@ -66,11 +68,13 @@ final class RequestSolver {
         }
         List<InteriorSide> sides = new ArrayList<>(2);
         for (int side = 0; side < request.getSidesCount(); side++) {
-            sides.add(createSide(request.getSides(side), fixedRisks));
+            sides.add(createSide(row, side, request.getSides(side), fixedRisks));
         }
         LegSearch search = runSearch(sides);
         return createOffer(
-                request, search, search.isWithinTargets() ? null : buildCorrection(request, search, fixedRisks));
+                request,
+                search,
+                search.isWithinTargets() || !needsCorrection ? null : buildCorrection(row, search, fixedRisks));
     }
 
     /** Returns the rows of the latest correction, if its request needed conditions. */
@@ -88,10 +92,11 @@ final class RequestSolver {
      * A correction that assumes avoided SRLGs holds for few of the parent's other candidates, so a leg that lacks capacity
      * without them is corrected alone.
      */
-    private CostCorrection buildCorrection(LegRequest request, LegSearch search, RiskList fixedRisks) {
+    private CostCorrection buildCorrection(ReserveRow row, LegSearch search, RiskList fixedRisks) {
+        LegRequest request = row.getShape();
         boolean assumesSrlgs = request.getSidesList().stream().anyMatch(side -> side.getAvoidedSrlgsCount() > 0);
         for (int index = 0; assumesSrlgs && finder.isCapacityLimited() && index < request.getSidesCount(); index++) {
-            CostCorrection correction = findUnconditionalCorrection(request, index, fixedRisks);
+            CostCorrection correction = findUnconditionalCorrection(row, index, fixedRisks);
             if (correction != null) {
                 return correction;
             }
@@ -100,10 +105,11 @@ final class RequestSolver {
     }
 
     private @Nullable CostCorrection findUnconditionalCorrection(
-            LegRequest request, int sideIndex, RiskList fixedRisks) {
+            ReserveRow reserve, int sideIndex, RiskList fixedRisks) {
+        LegRequest request = reserve.getShape();
         SideRequest side =
                 request.getSides(sideIndex).toBuilder().clearAvoidedSrlgs().build();
-        LegSearch search = runSearch(List.of(createSide(side, fixedRisks)));
+        LegSearch search = runSearch(List.of(createSide(reserve, sideIndex, side, fixedRisks)));
         // A side of several legs can also fail for a loop, which says nothing about its latency.
         if (search.isWithinTargets() || side.getTerminalsCount() > 2) {
             return null;
@@ -136,7 +142,7 @@ final class RequestSolver {
         return Terminal.isEndpoint(terminal) ? graph.findTerminalSwitch(terminal) : -1;
     }
 
-    private InteriorSide createSide(SideRequest side, RiskList fixedRisks) {
+    private InteriorSide createSide(ReserveRow row, int sideIndex, SideRequest side, RiskList fixedRisks) {
         int[] switches = new int[side.getTerminalsCount()];
         for (int index = 0; index < switches.length; index++) {
             switches[index] = graph.findTerminalSwitch(side.getTerminals(index));
@@ -146,13 +152,17 @@ final class RequestSolver {
             avoidedRisks = risks.addSharedSrlg(avoidedRisks, side.getAvoidedSrlgs(index));
         }
         return new InteriorSide(
-                switches, Latency.clampBound(side.getTargetUs()), Latency.clampBound(side.getLimitUs()), avoidedRisks);
+                switches,
+                Latency.clampBound(row.getTargetUs(sideIndex)),
+                Latency.clampBound(row.getLimitUs(sideIndex)),
+                avoidedRisks);
     }
 
     private LegOffer createOffer(LegRequest request, LegSearch search, @Nullable CostCorrection correction) {
         LegAnswer.Builder answer = LegAnswer.newBuilder();
         List<Leg> legs = new ArrayList<>(2);
         List<Leg> reverseLegs = request.getBidirectional() ? new ArrayList<>(2) : List.of();
+        long freeKbps = Integer.MAX_VALUE;
         List<SidePaths> bestPaths = search.getBestPaths();
         for (int side = 0; side < bestPaths.size(); side++) {
             SidePaths paths = bestPaths.get(side);
@@ -163,6 +173,7 @@ final class RequestSolver {
                         paths.legLinks()[index],
                         Terminal.isEndpoint(exit) ? Leg.NO_EXIT_PORT : Terminal.getNumber(exit));
                 legs.add(entry.leg());
+                freeKbps = Math.min(freeKbps, finder.computeFreeKbps(entry.leg()));
                 HeldLeg heldLeg = entry.description();
                 if (request.getBidirectional()) {
                     Leg reverseLeg =
@@ -173,6 +184,10 @@ final class RequestSolver {
                 }
                 answer.addLegs(heldLeg);
             }
+        }
+        if (freeKbps < Integer.MAX_VALUE) {
+            // Rounded down, so that the requests of a batch still get equal answers.
+            answer.setFreeKbps(Integer.highestOneBit((int) Math.max(0, freeKbps)));
         }
         if (correction != null) {
             answer.setCorrection(correction);

@@ -106,7 +106,7 @@ class InteriorRouterTest {
 
         assertThat(placement.legs()).containsExactly(shortest);
         assertThat(placement.refusal()).extracting(Refusal::getReason).isEqualTo(RefusalReason.NO_DIVERSE_PATH);
-        assertThat(placement.capacityLimited()).isFalse();
+        assertThat(placement.fullLinks().isEmpty()).isTrue();
     }
 
     @Test
@@ -117,7 +117,7 @@ class InteriorRouterTest {
 
         assertThat(placement.legs()).isEmpty();
         assertThat(placement.refusal()).extracting(Refusal::getReason).isEqualTo(RefusalReason.NO_CAPACITY);
-        assertThat(placement.capacityLimited()).isTrue();
+        assertThat(placement.fullLinks().isEmpty()).isFalse();
     }
 
     @Test

@@ -59,7 +59,6 @@ final class RandomConditions {
                 drawDurationNs(defaults.cleanupIntervalNs(), 5, 500),
                 drawDurationNs(defaults.maxCleanupIntervalNs(), 5, 2_000),
                 drawDurationNs(defaults.busyReportIntervalNs(), 1, 100),
-                drawDurationNs(defaults.capacityRetryIntervalNs(), 5, 500),
                 drawDurationNs(defaults.connectTimeoutNs(), 10, 2_000),
                 drawCount(defaults.maxLocalSearchesPerStep()),
                 drawCount(defaults.maxReservesPerStep()));

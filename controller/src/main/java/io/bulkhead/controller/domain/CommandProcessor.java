@@ -1,7 +1,7 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.domain.allocation.BatchGranter;
 import io.bulkhead.controller.domain.allocation.LocalRouter;
-import io.bulkhead.controller.domain.ingress.IngressFlow;
 import io.bulkhead.controller.domain.ingress.IngressTable;
 import io.bulkhead.controller.domain.ingress.IngressUpdater;
 import io.bulkhead.controller.domain.plan.PlanTable;
@@ -19,13 +19,7 @@ import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressPath;
 import io.bulkhead.protocol.Inspection;
-import io.bulkhead.protocol.LegAnswer;
-import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PlanCommand;
-import io.bulkhead.protocol.Reserve;
-import io.bulkhead.protocol.allocation.ReserveReader;
-import io.bulkhead.routing.RepairRanks;
-import io.bulkhead.routing.Terminal;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a session's queued Commands, a bounded amount in each step. */
@@ -43,11 +37,8 @@ final class CommandProcessor {
     private final PlanTable plans;
     private final Measurements measurements;
 
-    /** The requests of the first queued Commands, or null if that has not been started. */
-    private @Nullable ReserveReader reserves;
-
-    private int[] reserveOrder = {};
-    private int answeredCount;
+    /** For the first queued Commands, or null if that has not been started. */
+    private @Nullable BatchGranter granter;
 
     CommandProcessor(
             DomainContext context,
@@ -67,7 +58,7 @@ final class CommandProcessor {
     }
 
     void onSessionEnded() {
-        reserves = null;
+        granter = null;
     }
 
     /** Returns whether Commands remain. */
@@ -75,19 +66,18 @@ final class CommandProcessor {
         int budget = context.settings.maxReservesPerStep() * RESERVE_COST;
         while (budget > 0 && !session.getQueuedCommands().isEmpty()) {
             Commands commands = session.getQueuedCommands().element();
-            if (reserves == null) {
-                reserves = new ReserveReader(commands.getReserves());
-                reserveOrder = reserves.sortByRank();
+            if (granter == null) {
                 applyChanges(commands, nowNs);
-                context.pipeline.recordStormEvents(countUpdateEvents(commands, reserves), nowNs);
+                localRouter.wakeFlows();
+                granter = new BatchGranter(context, flows, plans, localRouter, commands.getReserves());
+                context.pipeline.recordStormEvents(countUpdateEvents(commands) + granter.countRealRequests(), nowNs);
                 budget -= 1 + commands.getRemovedFlowsCount() + commands.getHopsCount() + commands.getIngressesCount();
-                answeredCount = 0;
             }
-            for (; budget > 0 && answeredCount < reserveOrder.length; budget -= RESERVE_COST) {
-                answerReserve(reserves.createReserve(reserveOrder[answeredCount++]));
+            for (; budget > 0 && !granter.isFinished(); budget -= RESERVE_COST) {
+                granter.grantNext();
             }
-            if (answeredCount == reserveOrder.length) {
-                reserves = null;
+            if (granter.isFinished()) {
+                granter = null;
                 session.getQueuedCommands().remove();
                 measurements.applyCommands(commands);
                 commands.getInspectionsList().forEach(this::answerInspection);
@@ -98,12 +88,9 @@ final class CommandProcessor {
     }
 
     /** Planning and trials must not make real updates wait as they do in a storm. */
-    private static int countUpdateEvents(Commands commands, ReserveReader reserves) {
+    private static int countUpdateEvents(Commands commands) {
         int count = commands.getIngressesCount();
-        for (int index = 0; index < reserves.getCount(); index++) {
-            Reserve reserve = reserves.getTemplate(index);
-            count += reserve.getPlan() == 0 && !reserve.getDryRun() ? 1 : 0;
-        }
+
         for (Hop hop : commands.getHopsList()) {
             count += hop.getIsDormant() ? 0 : 1;
         }
@@ -145,6 +132,10 @@ final class CommandProcessor {
         for (int index = 0; index < commands.getReleasedHoldsCount(); index++) {
             context.holds.release(commands.getReleasedHolds(index));
         }
+        for (int index = 0; index < commands.getPreparedHoldsCount(); index++) {
+            context.holds.markPrepared(commands.getPreparedHolds(index));
+        }
+        context.displacedTraffic.applyCommands(commands);
         context.interior.portLoads.reviewPorts();
     }
 
@@ -159,30 +150,6 @@ final class CommandProcessor {
 
     private void answerInspection(Inspection inspection) {
         context.reports.addInspectionReply(new LegInspector(context, flows).createReply(inspection));
-    }
-
-    private void answerReserve(Reserve reserve) {
-        if (reserve.getRank() < RepairRanks.COUNT) {
-            localRouter.routeYieldingFlows(reserve.getRank());
-        } else if (reserve.getPlan() == 0 && !reserve.getDryRun()) {
-            localRouter.routeAllYieldingFlows();
-        }
-        IngressFlow flow = startsAtEndpoint(reserve.getRequest()) ? flows.findFlow(reserve.getFlowKey()) : null;
-        IngressFlow reverse =
-                reserve.getRequest().getBidirectional() ? flows.findFlow(reserve.getReverseFlowKey()) : null;
-        LegAnswer answer = reserve.getPlan() == 0
-                ? context.holds.reserve(reserve, flow, reverse)
-                : context.holds.reserveForPlan(reserve, plans.findPlan(reserve.getPlan()));
-        if (reserve.getDryRun()) {
-            context.holds.releaseDirections(reserve);
-        }
-        context.reports.addReply(reserve.getRequestId(), answer);
-    }
-
-    private static boolean startsAtEndpoint(LegRequest request) {
-        return request.getSidesCount() > 0
-                && request.getSides(0).getTerminalsCount() > 0
-                && Terminal.isEndpoint(request.getSides(0).getTerminals(0));
     }
 
     private void scheduleAcknowledgement(ParentSession session, Commands commands) {

@@ -36,7 +36,7 @@ public final class DomainController implements Controller {
     private final DomainContext context;
     private final SwitchFences fences;
     private final HopTable hops;
-    private final RoutingQueue routingQueue = new RoutingQueue();
+    private final RoutingQueue routingQueue;
     private final IngressTable flows;
     private final PathFailures failures;
     private final IngressUpdater updater;
@@ -57,6 +57,7 @@ public final class DomainController implements Controller {
     public DomainController(
             DomainInventory inventory, StoreContents store, Environment environment, DataPlane dataPlane) {
         context = new DomainContext(inventory, environment, dataPlane);
+        routingQueue = new RoutingQueue(context.interior);
         fences = new SwitchFences(context);
         hops = new HopTable(context);
         PathResources resources = new PathResources(context);
@@ -141,7 +142,7 @@ public final class DomainController implements Controller {
             hops.reviewOverbookedHops();
             if (context.admission.takeResolvedShortage()) {
                 context.reports.addUnblockedBandwidths(ALL_BANDWIDTH_CLASSES);
-                routingQueue.retryCapacityLimitedFlows();
+                routingQueue.retryAllFlows();
             }
             context.reports.addUnblockedBandwidths(context.interior.router.takeUnblockedBandwidths());
         }
@@ -208,7 +209,7 @@ public final class DomainController implements Controller {
             parent.markNetworkChanged(context.interior.updateRouters());
             context.neighbours.updatePortStates(nowNs);
 
-            routingQueue.retryRefusedFlows();
+            routingQueue.retryAllFlows();
         }
         return true;
     }

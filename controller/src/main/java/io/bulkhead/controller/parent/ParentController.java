@@ -4,6 +4,7 @@ import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.access.AccessServices;
+import io.bulkhead.controller.parent.allocation.UnresolvedSender;
 import io.bulkhead.controller.parent.api.ChangeFeed;
 import io.bulkhead.controller.parent.api.GatewaySessions;
 import io.bulkhead.controller.parent.api.OverviewBuilder;
@@ -76,6 +77,7 @@ public final class ParentController implements Controller {
     private final FindingTracker findings;
     private final PathInspector inspector;
     private final OutsideCostSender outsideCosts;
+    private final UnresolvedSender unresolvedSender;
     private final Operations operations;
     private final ReportHandler reports;
     private final ChildSessions childSessions;
@@ -120,6 +122,8 @@ public final class ParentController implements Controller {
         reports.addListener(inspector::handleReport);
         reports.addListener(engine.recovery::handleReport);
         outsideCosts = new OutsideCostSender(context);
+        unresolvedSender = new UnresolvedSender(engine.getAllocator());
+        reports.addListener(unresolvedSender::onReport);
 
         reports.addListener((child, report) -> contingencies.handleReport(child, report, context.getTimeNs()));
         childSessions = new ChildSessions(context, store, engine, reports, inspector, contingencies, decisions, nowNs);
@@ -236,6 +240,7 @@ public final class ParentController implements Controller {
         if (!isStepUrgent) {
             contingencies.advancePlans(nowNs);
         }
+        unresolvedSender.sendChanges();
         context.rounds().closeBatch(nowNs);
         engine.sendHops(nowNs);
         childSessions.sendMessages(nowNs);

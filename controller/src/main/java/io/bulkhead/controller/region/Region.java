@@ -141,6 +141,7 @@ public final class Region implements Uplink.Child {
         interruptions.onChildReport(child, childReport);
         relay.onChildReport(child, childReport);
         flows.unknownFlowRelay.onChildReport(child, childReport);
+        planner.displacedRoutes.onChildReport(child, childReport, report);
         if (childReport.getRepliesCount() > 0 && planner.takeTimeout(child.number)) {
             hasNewLegs = true;
         }
@@ -163,7 +164,7 @@ public final class Region implements Uplink.Child {
             uplink.closeOpenSession("the region has adopted decisions that the parent may lack");
         }
         ParentSession session = uplink.findOpenSession();
-        planner.displacedRoutes.expireTraffic(session != null, nowNs);
+        planner.displacedRoutes.traffic.expireTraffic(session != null, nowNs);
         if (session == null) {
             orphanedRoutes.removeFailedRoutes(nowNs);
         }
@@ -189,6 +190,7 @@ public final class Region implements Uplink.Child {
         commands.getIngressesList().forEach(flows::receiveIngress);
         commands.getReleasedHoldsList().forEach(planner::releaseHold);
         commands.getPreparedHoldsList().forEach(holds::keepFirstLegs);
+        planner.displacedRoutes.traffic.applyCommands(commands);
         // A region has no overlays, so it answers a what-if from its real ledger.
         planner.conditions.applyCommands(commands);
         ReserveReader.listReserves(commands)
@@ -250,6 +252,7 @@ public final class Region implements Uplink.Child {
                 || session.isAcknowledgementAwaited()
                 || session.isBackgroundReportDue(!report.isEmpty(), nowNs);
         if (isDue && session.isWritable() && reportLimit.tryAcquire(nowNs)) {
+            planner.displacedRoutes.traffic.addQuery(report.editBackground());
             session.sendReport(report.takeReport(), nowNs);
         }
     }

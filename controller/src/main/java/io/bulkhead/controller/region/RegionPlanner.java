@@ -468,9 +468,7 @@ final class RegionPlanner {
             return;
         }
         boolean isDryRun = request.reserve.getDryRun();
-        if (!isDryRun) {
-            displacedRoutes.onParentRequest(request.getRank());
-        }
+
         if (!isDryRun && !holdLinks(request, ask.directedLinks())) {
             queueSearch(request);
             return;

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.region;
 
 import io.bulkhead.controller.CounterBuffer;
+import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PortStatus;
@@ -13,6 +14,8 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /** What a region's next report to its parent will say. Repeats are merged, so that no child can make it grow. */
 final class UpwardReport {
@@ -23,6 +26,7 @@ final class UpwardReport {
     private IntSet unconfirmedRoutes = new IntLinkedOpenHashSet();
     private Int2ObjectMap<PortStatus> ports = new Int2ObjectLinkedOpenHashMap<>();
     private Long2ObjectMap<IngressStatus> statuses = new Long2ObjectLinkedOpenHashMap<>();
+    private Set<BrokenPath> brokenPaths = new LinkedHashSet<>();
     private final CounterBuffer counters = new CounterBuffer();
     private final ReplyWriter replies = new ReplyWriter();
     private boolean isEmpty = true;
@@ -51,6 +55,13 @@ final class UpwardReport {
     void addReply(long requestId, LegAnswer answer) {
         editAwaited();
         replies.addReply(requestId, answer);
+    }
+
+    /** Returns false for a repeat. */
+    boolean addBrokenPath(long flowKey, long version) {
+        editAwaited();
+        return brokenPaths.add(
+                BrokenPath.newBuilder().setFlowKey(flowKey).setVersion(version).build());
     }
 
     void addFailedRoute(int label) {
@@ -114,6 +125,7 @@ final class UpwardReport {
         Report.Builder taken = report.addAllFailedRoutes(failedRoutes)
                 .addAllUnconfirmedRoutes(unconfirmedRoutes)
                 .addAllPorts(ports.values())
+                .addAllBrokenPaths(brokenPaths)
                 .addAllIngresses(statuses.values());
         counters.addTo(taken);
         replies.drainTo(taken);
@@ -131,6 +143,7 @@ final class UpwardReport {
         unconfirmedRoutes = new IntLinkedOpenHashSet();
         ports = new Int2ObjectLinkedOpenHashMap<>();
         statuses = new Long2ObjectLinkedOpenHashMap<>();
+        brokenPaths = new LinkedHashSet<>();
         counters.clear();
         replies.clear();
         isEmpty = true;

@@ -33,7 +33,7 @@ import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.SideRequest;
 import io.bulkhead.protocol.Welcome;
 import io.bulkhead.protocol.allocation.ReserveWriter;
-import io.bulkhead.routing.RepairRanks;
+import io.bulkhead.routing.Ranks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -235,7 +235,7 @@ public final class DomainFixture {
         send(Commands.newBuilder()
                 .setReserves(ReserveWriter.packReserves(List.of(Reserve.newBuilder()
                         .setFlowKey(flowKey)
-                        .setRank(RepairRanks.COUNT)
+                        .setRank(Ranks.REPAIR_COUNT)
                         .setRequest(request)
                         .build()))));
         return getLast(collect(Report::getRepliesList)).getAnswers(0).getLegsList().stream()

@@ -9,7 +9,6 @@ import static io.bulkhead.controller.domain.DomainFixture.createMatch;
 import static io.bulkhead.controller.domain.DomainFixture.createPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.domain.FakeDataPlane.IngressRule;
 import io.bulkhead.controller.domain.state.Damper;
 import io.bulkhead.controller.domain.state.SwitchResources;
@@ -245,7 +244,7 @@ class LocalRoutingTest {
                 .hasSize(1);
 
         domain.apply(Commands.newBuilder().addRemovedFlows(2));
-        domain.runFor(DomainSettings.DEFAULTS.capacityRetryIntervalNs());
+        domain.runFor(200_000_000);
         assertThat(domain.traceActiveBranch(4)).isEqualTo(2);
         assertThat(domain.getStatus(4).hasRefusal()).isFalse();
     }

@@ -2,7 +2,6 @@ package io.bulkhead.protocol.allocation;
 
 import com.google.protobuf.ByteString;
 import io.bulkhead.protocol.LegRequest;
-import io.bulkhead.protocol.SideRequest;
 
 /**
  * A {@link LegRequest}, divided into the shape that many flows share and the numbers that they do not. A worker should
@@ -18,17 +17,24 @@ public final class PackedRequest {
 
     public PackedRequest(LegRequest request) {
         bandwidthKbps = request.getBandwidthKbps();
-        budgetsUs = new int[2 * request.getSidesCount()];
+        budgetsUs = listBudgetsUs(request);
         LegRequest.Builder builder = request.toBuilder().clearBandwidthKbps();
         for (int index = 0; index < request.getSidesCount(); index++) {
-            SideRequest side = request.getSides(index);
-            budgetsUs[2 * index] = side.getTargetUs();
-            budgetsUs[2 * index + 1] = side.getLimitUs();
-            builder.setSides(index, side.toBuilder().clearTargetUs().clearLimitUs());
+            builder.setSides(
+                    index, request.getSides(index).toBuilder().clearTargetUs().clearLimitUs());
         }
         shape = builder.build();
         shapeBytes = shape.toByteString();
         // The hash is memoized.
         int unused = shapeBytes.hashCode();
+    }
+
+    static int[] listBudgetsUs(LegRequest request) {
+        int[] budgetsUs = new int[2 * request.getSidesCount()];
+        for (int side = 0; side < request.getSidesCount(); side++) {
+            budgetsUs[2 * side] = request.getSides(side).getTargetUs();
+            budgetsUs[2 * side + 1] = request.getSides(side).getLimitUs();
+        }
+        return budgetsUs;
     }
 }

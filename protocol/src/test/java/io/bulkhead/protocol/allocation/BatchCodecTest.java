@@ -66,7 +66,7 @@ class BatchCodecTest {
                 createReserve(4, 2, 64, 1),
                 createReserve(5, 0, 9_000, 1)));
 
-        assertThat(new ReserveReader(batch).sortByRank()).containsExactly(4, 2, 3, 1, 0);
+        assertThat(ReserveReader.readRowsByRank(batch)).map(ReserveRow::flowKey).containsExactly(5L, 3L, 4L, 2L, 1L);
     }
 
     @Test

@@ -7,10 +7,12 @@ import io.bulkhead.controller.domain.state.LegTable;
 import io.bulkhead.controller.domain.state.UpdatePipeline;
 import io.bulkhead.protocol.CostCorrection;
 import io.bulkhead.protocol.LegAnswer;
-import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.allocation.ReserveRow;
 import io.bulkhead.routing.CapacityLedger;
+import io.bulkhead.routing.Credits;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.LegOffer;
+import io.bulkhead.routing.Ranks;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -26,13 +28,6 @@ import org.slf4j.LoggerFactory;
 public final class HoldTable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HoldTable.class);
     private static final int MAX_HOLD_COUNT = 1 << 20;
-
-    /** {@code isOverbooked}: it fitted only with the credit for a path that it is to replace. */
-    private record Hold(
-            List<Leg> legs,
-            long bandwidthKbps,
-            boolean isOverbooked,
-            @Nullable CapacityLedger overlay) {}
 
     public final PinnedLegs pinnedLegs;
 
@@ -58,42 +53,42 @@ public final class HoldTable {
     }
 
     /** Replaces the flow's hold. {@code flow} and {@code reverse} are its directions that have their ingress here. */
-    public LegAnswer reserve(Reserve reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
+    LegAnswer reserve(ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
         releaseDirections(reserve);
         requestCount++;
-        LegOffer offer = interior.portLoads.checkRequest(interior.graph, reserve.getRequest());
+        LegOffer offer = interior.portLoads.checkRequest(interior.graph, reserve.getShape(), reserve.bandwidthKbps());
         if (offer == null) {
             offer = admission.admitOffer(
                     reserve,
                     flow,
                     reverse,
                     () -> pinnedLegs.searchLegs(
-                            reserve.getPinnedLegIdsList(), () -> findOffer(reserve, flow, reverse)));
+                            reserve.template().getPinnedLegIdsList(), () -> findOffer(reserve, flow, reverse)));
         }
         if (offer.legs().isEmpty()) {
             rejectionCount++;
             return offer.answer();
         }
-        int bandwidthKbps = reserve.getRequest().getBandwidthKbps();
-        addHold(reserve.getFlowKey(), offer.legs(), bandwidthKbps);
-        if (reserve.getIsPinned() && !reserve.getDryRun()) {
+        addHold(reserve.flowKey(), offer.legs(), reserve);
+        if (reserve.template().getIsPinned() && !reserve.template().getDryRun()) {
             offer.legs().forEach(pinnedLegs::addLeg);
         }
         if (!offer.reverseLegs().isEmpty()) {
-            addHold(reserve.getReverseFlowKey(), offer.reverseLegs(), bandwidthKbps);
+            addHold(reserve.template().getReverseFlowKey(), offer.reverseLegs(), reserve);
         }
         return offer.answer();
     }
 
     /** As {@link #reserve}, in the overlay of a plan. */
-    public LegAnswer reserveForPlan(Reserve reserve, @Nullable PlanPart plan) {
+    LegAnswer reserveForPlan(ReserveRow reserve, @Nullable PlanPart plan) {
         releaseDirections(reserve);
         if (plan == null) {
             return createRejection(false).answer();
         }
+        Credits credits = Credits.resolveCredits(reserve.getShape(), null, null, plan::findLeg);
         LegOffer offer = plan.runSearch(
-                router -> router.answerRequest(reserve.getRequest(), null, null, plan::findLeg),
-                result -> reserve.getAvoidsFaultyLinks() || isComplete(result));
+                router -> router.answerRequest(reserve, credits, plan::findLeg),
+                result -> reserve.template().getAvoidsFaultyLinks() || isComplete(result));
         for (Leg leg : offer.legs()) {
             if (!plan.isTrial && !admission.hasRoomForPlans(leg)) {
                 return LegAnswer.newBuilder()
@@ -101,9 +96,9 @@ public final class HoldTable {
                         .build();
             }
         }
-        int bandwidthKbps = reserve.getRequest().getBandwidthKbps();
-        addOverlayHold(plan, reserve.getFlowKey(), offer.legs(), bandwidthKbps);
-        addOverlayHold(plan, reserve.getReverseFlowKey(), offer.reverseLegs(), bandwidthKbps);
+        int bandwidthKbps = reserve.bandwidthKbps();
+        addOverlayHold(plan, reserve.flowKey(), offer.legs(), bandwidthKbps);
+        addOverlayHold(plan, reserve.template().getReverseFlowKey(), offer.reverseLegs(), bandwidthKbps);
         return offer.answer();
     }
 
@@ -111,23 +106,26 @@ public final class HoldTable {
         if (!legs.isEmpty()) {
             CapacityLedger ledger = plan.getLedger();
             legs.forEach(leg -> ledger.reserve(leg, bandwidthKbps));
-            putHold(flowKey, new Hold(legs, bandwidthKbps, false, ledger), !plan.isTrial);
+            Hold hold = new Hold(flowKey, legs, bandwidthKbps, Ranks.COUNT);
+            hold.overlay = ledger;
+            putHold(hold, !plan.isTrial);
         }
     }
 
-    private void addHold(long flowKey, List<Leg> legs, long bandwidthKbps) {
-        boolean isOverbooked = false;
+    private void addHold(long flowKey, List<Leg> legs, ReserveRow reserve) {
+        Hold hold = new Hold(flowKey, legs, reserve.bandwidthKbps(), reserve.rank());
+        hold.isRevocable = true;
         for (Leg leg : legs) {
-            interior.reserve(leg, bandwidthKbps);
-            isOverbooked |= interior.isOverbooked(leg);
+            interior.reserve(leg, hold.bandwidthKbps);
+            hold.isOverbooked |= interior.isOverbooked(leg);
         }
-        putHold(flowKey, new Hold(legs, bandwidthKbps, isOverbooked, null), true);
+        putHold(hold, true);
     }
 
-    private void putHold(long flowKey, Hold hold, boolean installsSegments) {
-        holds.put(flowKey, hold);
-        for (Leg leg : hold.legs()) {
-            if (hold.isOverbooked()) {
+    private void putHold(Hold hold, boolean installsSegments) {
+        holds.put(hold.flowKey, hold);
+        for (Leg leg : hold.legs) {
+            if (hold.isOverbooked) {
                 overbookedHoldCounts.addTo(leg.getId(), 1);
             }
             if (holdCounts.addTo(leg.getId(), 1) == 0) {
@@ -158,25 +156,39 @@ public final class HoldTable {
         newLegs.clear();
     }
 
-    private LegOffer findOffer(Reserve reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
+    private LegOffer findOffer(ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
         if (holds.size() >= MAX_HOLD_COUNT) {
             return createRejection(true);
         }
-        try {
-            // A correction for a search without the impaired links would hide legs that the flow may need.
+        Credits credits = findCredits(reserve, flow, reverse);
+        try { // A correction for a search without the impaired links would hide legs that the flow may need.
             return interior.runSearch(
-                    router -> router.answerRequest(
-                            reserve.getRequest(),
-                            flow == null ? null : flow.getReservations(),
-                            reverse == null ? null : reverse.getReservations(),
-                            legFinder),
+                    router -> router.answerRequest(reserve, credits, legFinder),
                     HoldTable::isComplete,
-                    reserve);
+                    reserve.template());
         } catch (RuntimeException e) {
             // A search changes no state, so the other flows of the batch can go on.
-            LOGGER.error("Cannot answer the Reserve of flow_key {}", reserve.getFlowKey(), e);
+            LOGGER.error("Cannot answer the Reserve of flow_key {}", reserve.flowKey(), e);
             return createRejection(false);
         }
+    }
+
+    Credits findCredits(ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
+        return Credits.resolveCredits(
+                reserve.getShape(),
+                flow == null ? null : flow.getReservations(),
+                reverse == null ? null : reverse.getReservations(),
+                legFinder);
+    }
+
+    /** Returns the legs that {@code reserve} would get if each directed link had {@code extraKbps} more. */
+    LegOffer findLegs(ReserveRow reserve, Credits credits, long[] extraKbps) {
+        return pinnedLegs.searchLegs(
+                reserve.template().getPinnedLegIdsList(),
+                () -> interior.runSearch(
+                        router -> router.findLegs(reserve, credits, extraKbps, legFinder),
+                        offer -> !offer.legs().isEmpty(),
+                        reserve.template()));
     }
 
     private static boolean isComplete(LegOffer offer) {
@@ -196,14 +208,20 @@ public final class HoldTable {
 
     public boolean isHeld(long flowKey, Leg leg, long bandwidthKbps) {
         Hold hold = holds.get(flowKey);
-        return hold != null
-                && hold.bandwidthKbps() >= bandwidthKbps
-                && hold.legs().contains(leg);
+        return hold != null && hold.bandwidthKbps >= bandwidthKbps && hold.legs.contains(leg);
     }
 
     /** Returns whether {@code leg} is held, and each of its holds fitted without a credit. */
     public boolean isHeldWithinCapacity(Leg leg) {
         return heldLegs.containsKey(leg.getId()) && !overbookedHoldCounts.containsKey(leg.getId());
+    }
+
+    /** The parent has granted the flow's hold, which lasts until its Ingress. */
+    public void markPrepared(long flowKey) {
+        Hold hold = holds.get(flowKey);
+        if (hold != null) {
+            hold.isRevocable = false;
+        }
     }
 
     public void release(long flowKey) {
@@ -212,13 +230,14 @@ public final class HoldTable {
         if (hold == null) {
             return;
         }
-        for (Leg leg : hold.legs()) {
-            if (hold.overlay() == null) {
-                interior.release(leg, hold.bandwidthKbps());
+        hold.isRevocable = false;
+        for (Leg leg : hold.legs) {
+            if (hold.overlay == null) {
+                interior.release(leg, hold.bandwidthKbps);
             } else {
-                hold.overlay().release(leg, hold.bandwidthKbps());
+                hold.overlay.release(leg, hold.bandwidthKbps);
             }
-            if (hold.isOverbooked() && overbookedHoldCounts.addTo(leg.getId(), -1) == 1) {
+            if (hold.isOverbooked && overbookedHoldCounts.addTo(leg.getId(), -1) == 1) {
                 overbookedHoldCounts.remove(leg.getId());
             }
             if (holdCounts.addTo(leg.getId(), -1) == 1) {
@@ -229,10 +248,10 @@ public final class HoldTable {
     }
 
     /** Releases the hold of each direction that {@code reserve} is for. */
-    public void releaseDirections(Reserve reserve) {
-        release(reserve.getFlowKey());
-        if (reserve.getRequest().getBidirectional()) {
-            release(reserve.getReverseFlowKey());
+    void releaseDirections(ReserveRow reserve) {
+        release(reserve.flowKey());
+        if (reserve.getShape().getBidirectional()) {
+            release(reserve.template().getReverseFlowKey());
         }
     }
 
@@ -240,6 +259,10 @@ public final class HoldTable {
         for (long flowKey : holds.keySet().toLongArray()) {
             release(flowKey);
         }
+    }
+
+    Stream<Hold> streamHolds() {
+        return holds.values().stream();
     }
 
     public Stream<Leg> streamLegs() {

@@ -12,27 +12,31 @@ import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.LocalPlacement;
-import io.bulkhead.routing.RepairRanks;
+import io.bulkhead.routing.Ranks;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Places and repairs the delegated flows, with no help from the parent. */
+/**
+ * Places and repairs the delegated flows, with no help from the parent. A flow whose legs the parent's more urgent repairs
+ * could need only holds them, and is searched again and committed once that demand is resolved or has expired.
+ */
 public final class LocalRouter {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalRouter.class);
+
+    final RoutingQueue queue;
 
     private final Interior interior;
     private final SwitchAdmission admission;
     private final IngressTable flows;
     private final IngressUpdater updater;
-    private final RoutingQueue queue;
+
     private final DisplacedTraffic displacedTraffic;
-    private final long capacityRetryIntervalNs;
-    private long releaseCountAtRetry;
-    private long nextCapacityRetryAtNs;
+    private long reviewedReleaseCount;
+    private long reviewedDemandChangeCount;
     private long searchCount;
 
     public LocalRouter(DomainContext context, IngressTable flows, IngressUpdater updater, RoutingQueue queue) {
@@ -42,53 +46,39 @@ public final class LocalRouter {
         this.updater = updater;
         this.queue = queue;
         displacedTraffic = context.displacedTraffic;
-        capacityRetryIntervalNs = context.settings.capacityRetryIntervalNs();
-        nextCapacityRetryAtNs = context.environment.getTimeNs();
     }
 
     /** Routes at most {@code limit} flows. */
     public void routeFlows(boolean hasSession, long nowNs, int limit) {
+        displacedTraffic.expireTraffic(hasSession, nowNs);
+        wakeFlows();
+        int count = 0;
+        while (count < limit && routeNextFlow(Ranks.COUNT)) {
+            count++;
+        }
+    }
+
+    /** Routes the most urgent flow, or returns false if there is none of at most {@code maxRank}. */
+    boolean routeNextFlow(int maxRank) {
         if (!interior.network.isSynchronized()) {
-            return;
+            return false;
         }
-        if (interior.getReleaseCount() != releaseCountAtRetry && nowNs - nextCapacityRetryAtNs >= 0) {
-            releaseCountAtRetry = interior.getReleaseCount();
-            nextCapacityRetryAtNs = nowNs + capacityRetryIntervalNs;
-            queue.retryCapacityLimitedFlows();
+        IngressFlow flow = queue.pollFlow(maxRank);
+        // The end of a staged update queues the flow again if it still needs routing.
+        if (flow != null && flow.stagedCount == 0) {
+            routeFlow(flow);
         }
-        displacedTraffic.clearIfExpired(nowNs);
-        if (!hasSession) {
-            displacedTraffic.clearMoreUrgent(RepairRanks.COUNT);
-        }
-        queue.resumeYieldingFlows(rank -> displacedTraffic.sumMoreUrgent(rank) == 0);
-        routeQueuedFlows(RepairRanks.COUNT, limit);
+        return flow != null;
     }
 
-    /** Routes the flows that have waited for the parent, and precede its repair of {@code parentRank}. */
-    public void routeYieldingFlows(int parentRank) {
-        displacedTraffic.clearMoreUrgent(parentRank);
-        if (queue.resumeYieldingFlows(rank -> rank <= parentRank)) {
-            routeQueuedFlows(parentRank, Integer.MAX_VALUE);
-        }
-    }
-
-    /** A request or a retry of the parent is less urgent than every repair, and must not take a waiting one's capacity. */
-    public void routeAllYieldingFlows() {
-        if (queue.hasYieldingFlows()) {
-            routeYieldingFlows(RepairRanks.COUNT);
-        }
-    }
-
-    private void routeQueuedFlows(int maxRank, int limit) {
-        for (int count = 0; count < limit; count++) {
-            IngressFlow flow = queue.pollFlow(maxRank);
-            if (flow == null) {
-                return;
-            }
-            // The end of a staged update queues the flow again if it still needs routing.
-            if (flow.stagedCount == 0) {
-                routeFlow(flow);
-            }
+    /** Queues the flows that a release has given room, and those whose holds no more urgent demand contests any longer. */
+    public void wakeFlows() {
+        if (interior.getReleaseCount() != reviewedReleaseCount
+                || displacedTraffic.getChangeCount() != reviewedDemandChangeCount) {
+            queue.releaseHolds(hold -> !isContested(Objects.requireNonNull(hold.localFlow), hold.legs, 0));
+            queue.wakeRefusedFlows();
+            reviewedReleaseCount = interior.getReleaseCount();
+            reviewedDemandChangeCount = displacedTraffic.getChangeCount();
         }
     }
 
@@ -100,29 +90,44 @@ public final class LocalRouter {
         searchCount++;
         LocalPlacement placement = admission.admitPlacement(flow, () -> findPlacement(flow));
         Refusal refusal = placement.refusal();
+        int rank = RoutingQueue.computeRank(flow);
+        if (refusal != null
+                && queue.releaseHolds(
+                        hold -> hold.rank > rank && hold.legs.stream().anyMatch(placement.fullLinks()::isCrossedBy))) {
+            queue.reviewFlow(flow);
+            return;
+        }
         // A disconnected flow takes a single path too; its next search finds the refusal that goes with it.
         if (refusal == null || (flow.isDisconnected() && !placement.legs().isEmpty())) {
-            if (mustYield(flow, placement.legs())) {
-                queue.addYieldingFlow(flow);
+            List<Leg> newLegs = placement.legs().stream()
+                    .filter(leg -> !hasReservation(flow, leg))
+                    .toList();
+            if (isContested(flow, newLegs, flow.getSpec().getBandwidthKbps())) {
+                queue.addHold(flow, newLegs);
             } else {
                 updater.stageLocalPaths(flow, placement.legs());
             }
             return;
         }
-        queue.addRefusedFlow(flow, placement.capacityLimited());
+        queue.addRefusedFlow(flow, placement.fullLinks());
         if (!Objects.equals(refusal, flow.refusal)) {
             flow.refusal = refusal;
             flows.markDirty(flow);
         }
     }
 
-    /** Returns whether {@code legs} might take the capacity that a more urgent repair needs: the parent's, or one that waits for it. */
-    private boolean mustYield(IngressFlow flow, List<Leg> legs) {
-        int rank = RoutingQueue.computeRank(flow);
-        long urgentKbps = displacedTraffic.sumMoreUrgent(rank) + queue.sumMoreUrgentYieldingKbps(rank);
-        long neededKbps = urgentKbps + flow.getSpec().getBandwidthKbps();
+    private static boolean hasReservation(IngressFlow flow, Leg leg) {
+        return flow.paths.stream()
+                .anyMatch(path -> path.getLeg().equals(leg)
+                        && path.bandwidthKbps >= flow.getSpec().getBandwidthKbps());
+    }
+
+    /** Returns whether the parent's more urgent demand could fill a link of {@code legs}, beside {@code unheldKbps} of the flow. */
+    private boolean isContested(IngressFlow flow, List<Leg> legs, long unheldKbps) {
+        long urgentKbps = displacedTraffic.sumMoreUrgent(RoutingQueue.computeRank(flow));
         return urgentKbps > 0
-                && !legs.stream().allMatch(leg -> interior.hasCapacity(leg, neededKbps, flow.getReservations()));
+                && !legs.stream()
+                        .allMatch(leg -> interior.hasCapacity(leg, urgentKbps + unheldKbps, flow.getReservations()));
     }
 
     private LocalPlacement findPlacement(IngressFlow flow) {
@@ -177,7 +182,7 @@ public final class LocalRouter {
     private static LocalPlacement createRefusal(RefusalReason reason, String detail) {
         Refusal refusal =
                 Refusal.newBuilder().setReason(reason).setDetail(detail).build();
-        return new LocalPlacement(List.of(), refusal, false);
+        return new LocalPlacement(List.of(), refusal);
     }
 
     public long getSearchCount() {

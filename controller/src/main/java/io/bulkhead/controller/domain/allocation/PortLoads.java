@@ -80,15 +80,14 @@ public final class PortLoads {
 
     /** Returns the rejection of a request with a port that lacks its bandwidth beside the stale paths, or null. */
     @Nullable
-    LegOffer checkRequest(InteriorGraph graph, LegRequest request) {
+    LegOffer checkRequest(InteriorGraph graph, LegRequest request, int bandwidthKbps) {
         for (SideRequest side : staleLabels.isEmpty() ? List.<SideRequest>of() : request.getSidesList()) {
             for (int index = 0; index < side.getTerminalsCount(); index++) {
                 int terminal = side.getTerminals(index);
                 boolean isExit = index % 2 == 1;
                 if (!Terminal.isEndpoint(terminal)
                         && (isExit || request.getBidirectional())
-                        && !admitBandwidth(
-                                Terminal.getNumber(terminal), Integer.toUnsignedLong(request.getBandwidthKbps()))) {
+                        && !admitBandwidth(Terminal.getNumber(terminal), Integer.toUnsignedLong(bandwidthKbps))) {
                     return FullSwitches.excludePort(graph, request, Terminal.getNumber(terminal), isExit);
                 }
             }

@@ -1,133 +1,133 @@
 package io.bulkhead.controller.domain.allocation;
 
 import io.bulkhead.controller.domain.ingress.IngressFlow;
-import io.bulkhead.routing.RepairRanks;
+import io.bulkhead.controller.domain.state.Interior;
+import io.bulkhead.routing.FullLinks;
+import io.bulkhead.routing.Leg;
+import io.bulkhead.routing.Ranks;
+import io.bulkhead.routing.Ranks.Urgency;
 import io.bulkhead.routing.ShortageWatch;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.ArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.IntPredicate;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The delegated flows that lack compliant paths: those to route next, and the refused ones that wait for a retry. */
+/** The delegated flows that lack compliant paths. Each is queued for a search, holds legs until it may commit, or is refused. */
 public final class RoutingQueue {
-    /** As at the parent: each class has twice the bandwidth of the one before, and the last has 32 Mbit/s and more. */
-    private static final int BANDWIDTH_CLASS_COUNT = 16;
+    private static final int RANK_SHIFT = 56;
+    private static final int BANDWIDTH_CLASS_SHIFT = 48;
 
-    /** Flows that have lost every path, then all others; each from the highest priority down, and the narrowest repair first. */
-    private final List<ObjectLinkedOpenHashSet<IngressFlow>> queues = new ArrayList<>();
+    private final Interior interior;
 
-    private final ObjectLinkedOpenHashSet<IngressFlow> refusedFlows = new ObjectLinkedOpenHashSet<>();
-    private final ObjectLinkedOpenHashSet<IngressFlow> capacityLimitedFlows = new ObjectLinkedOpenHashSet<>();
+    /** By rank, then the narrowest repair first, and then by arrival. */
+    private final Long2ObjectRBTreeMap<IngressFlow> queuedFlows = new Long2ObjectRBTreeMap<>();
 
-    /** By rank: the repairs that wait for more urgent ones of the parent. */
-    private final NavigableMap<Integer, Set<IngressFlow>> yieldingFlows = new TreeMap<>();
+    private final Map<IngressFlow, Hold> holds = new LinkedHashMap<>();
 
-    /** By rank: the bandwidth of the flows that were added to {@link #yieldingFlows} since that rank last resumed. */
-    private final long[] yieldingKbps = new long[RepairRanks.COUNT];
+    /** A flow that a release has queued again stays here until its search. */
+    private final Map<IngressFlow, FullLinks> refusedFlows = new LinkedHashMap<>();
 
-    private int queuedCount;
+    private long arrivalCount;
 
-    public RoutingQueue() {
-        for (int index = 0; index < RepairRanks.COUNT * BANDWIDTH_CLASS_COUNT; index++) {
-            queues.add(new ObjectLinkedOpenHashSet<>());
-        }
+    public RoutingQueue(Interior interior) {
+        this.interior = interior;
     }
 
-    /** Queues the flow if it needs routing, and otherwise forgets it. */
+    /** Ends the flow's hold or refusal, and queues it if it needs routing. */
     public void reviewFlow(IngressFlow flow) {
         if (flow.destination == null) {
             return;
         }
-        if (flow.queueIndex != IngressFlow.NOT_QUEUED) {
-            queues.get(flow.queueIndex).remove(flow);
-            queuedCount--;
-            flow.queueIndex = IngressFlow.NOT_QUEUED;
-        }
+        queuedFlows.remove(flow.queueKey);
+        flow.queueKey = IngressFlow.NOT_QUEUED;
         refusedFlows.remove(flow);
-        capacityLimitedFlows.remove(flow);
-        yieldingFlows.values().forEach(flows -> flows.remove(flow));
+        Hold hold = holds.remove(flow);
+        if (hold != null) {
+            hold.isRevocable = false;
+            hold.legs.forEach(leg -> interior.release(leg, hold.bandwidthKbps));
+        }
         if (flow.needsLocalRouting()) {
-            int bandwidthClass = isRepair(flow)
-                    ? ShortageWatch.getBandwidthClass(flow.getSpec().getBandwidthKbps())
-                    : 0;
-            flow.queueIndex =
-                    computeRank(flow) * BANDWIDTH_CLASS_COUNT + Math.min(bandwidthClass, BANDWIDTH_CLASS_COUNT - 1);
-            queues.get(flow.queueIndex).add(flow);
-            queuedCount++;
+            queueFlow(flow);
         }
     }
 
-    static boolean isRepair(IngressFlow flow) {
+    private void queueFlow(IngressFlow flow) {
+        long bandwidthClass =
+                isRepair(flow) ? ShortageWatch.getBandwidthClass(flow.getSpec().getBandwidthKbps()) : 0;
+        flow.queueKey =
+                (long) computeRank(flow) << RANK_SHIFT | bandwidthClass << BANDWIDTH_CLASS_SHIFT | arrivalCount++;
+        queuedFlows.put(flow.queueKey, flow);
+    }
+
+    private static boolean isRepair(IngressFlow flow) {
         return flow.pathsRevision == flow.request.getRevision();
     }
 
     static int computeRank(IngressFlow flow) {
-        return RepairRanks.computeRank(flow.isDisconnected(), flow.getSpec().getPriority());
-    }
-
-    void addYieldingFlow(IngressFlow flow) {
-        yieldingFlows
-                .computeIfAbsent(computeRank(flow), unused -> new ObjectLinkedOpenHashSet<>())
-                .add(flow);
-        yieldingKbps[computeRank(flow)] += flow.getSpec().getBandwidthKbps();
-    }
-
-    long sumMoreUrgentYieldingKbps(int rank) {
-        return Arrays.stream(yieldingKbps, 0, rank).sum();
-    }
-
-    /** Queues the yielding flows, from the lowest rank up while {@code isDue} accepts it. Returns whether there were any. */
-    boolean resumeYieldingFlows(IntPredicate isDue) {
-        boolean hasResumed = false;
-        while (!yieldingFlows.isEmpty() && isDue.test(yieldingFlows.firstKey())) {
-            yieldingKbps[yieldingFlows.firstKey()] = 0;
-            yieldingFlows.pollFirstEntry().getValue().forEach(this::reviewFlow);
-            hasResumed = true;
-        }
-        return hasResumed;
-    }
-
-    boolean hasYieldingFlows() {
-        return !yieldingFlows.isEmpty();
+        Urgency urgency =
+                flow.isDisconnected() ? Urgency.DISCONNECTED : isRepair(flow) ? Urgency.DEGRADED : Urgency.REQUESTED;
+        return Ranks.computeRank(urgency, flow.getSpec().getPriority());
     }
 
     boolean hasQueuedFlows() {
-        return queuedCount > 0;
+        return !queuedFlows.isEmpty();
     }
 
-    /** Returns the next flow of at most {@code maxRank}. */
+    /** Returns the next flow of at most {@code maxRank}. A refused one is skipped if others have taken the room that woke it. */
     @Nullable
     IngressFlow pollFlow(int maxRank) {
-        for (int index = 0; queuedCount > 0 && index / BANDWIDTH_CLASS_COUNT <= maxRank; index++) {
-            ObjectLinkedOpenHashSet<IngressFlow> queue = queues.get(index);
-            if (!queue.isEmpty()) {
-                IngressFlow flow = queue.removeFirst();
-                queuedCount--;
-                flow.queueIndex = IngressFlow.NOT_QUEUED;
+        while (!queuedFlows.isEmpty() && queuedFlows.firstLongKey() >> RANK_SHIFT <= maxRank) {
+            IngressFlow flow = queuedFlows.remove(queuedFlows.firstLongKey());
+            flow.queueKey = IngressFlow.NOT_QUEUED;
+            FullLinks fullLinks = refusedFlows.get(flow);
+            if (fullLinks == null || fullLinks.hasRoom(interior.router.getLedger())) {
+                refusedFlows.remove(flow);
                 return flow;
             }
         }
         return null;
     }
 
-    void addRefusedFlow(IngressFlow flow, boolean isCapacityLimited) {
-        refusedFlows.add(flow);
-        if (isCapacityLimited) {
-            capacityLimitedFlows.add(flow);
-        }
+    void addHold(IngressFlow flow, List<Leg> legs) {
+        Hold hold = new Hold(flow.key, legs, flow.getSpec().getBandwidthKbps(), computeRank(flow));
+        hold.localFlow = flow;
+        hold.isRevocable = true;
+        legs.forEach(leg -> interior.reserve(leg, hold.bandwidthKbps));
+        holds.put(flow, hold);
     }
 
-    public void retryRefusedFlows() {
-        List.copyOf(refusedFlows).forEach(this::reviewFlow);
+    Stream<Hold> streamHolds() {
+        return holds.values().stream();
     }
 
-    public void retryCapacityLimitedFlows() {
-        List.copyOf(capacityLimitedFlows).forEach(this::reviewFlow);
+    /** Queues the flows of the holds that satisfy {@code filter}, and returns whether there were any. */
+    boolean releaseHolds(Predicate<Hold> filter) {
+        List<Hold> released = streamHolds().filter(filter).toList();
+        released.forEach(hold -> reviewFlow(Objects.requireNonNull(hold.localFlow)));
+        return !released.isEmpty();
+    }
+
+    void addRefusedFlow(IngressFlow flow, FullLinks fullLinks) {
+        refusedFlows.put(flow, fullLinks);
+    }
+
+    /** Queues the refused flows for which a full link has room. */
+    void wakeRefusedFlows() {
+        refusedFlows.forEach((flow, fullLinks) -> {
+            if (flow.queueKey == IngressFlow.NOT_QUEUED && fullLinks.hasRoom(interior.router.getLedger())) {
+                queueFlow(flow);
+            }
+        });
+    }
+
+    /** After a change of the topology or of the switches' resources, no earlier search holds. */
+    public void retryAllFlows() {
+        List.copyOf(refusedFlows.keySet()).forEach(this::reviewFlow);
+        releaseHolds(hold -> true);
     }
 
     public int getRefusedCount() {

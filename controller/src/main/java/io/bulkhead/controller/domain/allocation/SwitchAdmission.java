@@ -8,7 +8,7 @@ import io.bulkhead.controller.domain.state.SwitchResources;
 import io.bulkhead.controller.domain.state.SwitchResources.Kind;
 import io.bulkhead.controller.domain.state.SwitchResources.Resource;
 import io.bulkhead.protocol.LegRequest;
-import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.allocation.ReserveRow;
 import io.bulkhead.routing.FullSwitches;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.LegOffer;
@@ -73,7 +73,7 @@ public final class SwitchAdmission {
 
     /** Returns an offer of {@code search} that fits, and holds its ingress entries until {@link #releaseHold}. */
     LegOffer admitOffer(
-            Reserve reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse, Supplier<LegOffer> search) {
+            ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse, Supplier<LegOffer> search) {
         if (resources.areAllUnlimited() && backoffs.isEmpty()) {
             return search.get();
         }
@@ -88,9 +88,9 @@ public final class SwitchAdmission {
             rejection = checkTerminals(reserve, offer, true, reverse, claimed);
         }
         if (rejection != null) {
-            releaseHold(reserve.getFlowKey());
-            if (reserve.getRequest().getBidirectional()) {
-                releaseHold(reserve.getReverseFlowKey());
+            releaseHold(reserve.flowKey());
+            if (reserve.getShape().getBidirectional()) {
+                releaseHold(reserve.template().getReverseFlowKey());
             }
             return rejection;
         }
@@ -230,9 +230,9 @@ public final class SwitchAdmission {
 
     /** Returns a rejection if the first or last switch of a leg is full, which only other terminals can avoid. */
     private @Nullable LegOffer checkTerminals(
-            Reserve reserve, LegOffer offer, boolean isReverse, @Nullable IngressFlow flow, List<Resource> claimed) {
-        LegRequest request = reserve.getRequest();
-        long flowKey = isReverse ? reserve.getReverseFlowKey() : reserve.getFlowKey();
+            ReserveRow reserve, LegOffer offer, boolean isReverse, @Nullable IngressFlow flow, List<Resource> claimed) {
+        LegRequest request = reserve.getShape();
+        long flowKey = isReverse ? reserve.template().getReverseFlowKey() : reserve.flowKey();
         List<Leg> offeredLegs = isReverse ? offer.reverseLegs() : offer.legs();
         List<Integer> terminals = request.getSidesList().stream()
                 .flatMap(side -> side.getTerminalsList().stream())

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A flow that enters the network in this domain. Its match never changes. */
 public final class IngressFlow {
-    public static final int NOT_QUEUED = -1;
+    public static final long NOT_QUEUED = -1;
 
     /** What the open batch must do for the flow. */
     enum RecordState {
@@ -114,8 +114,8 @@ public final class IngressFlow {
 
     private StatusState statusState = StatusState.ABSENT;
 
-    /** The flow's queue in {@link RoutingQueue}. */
-    public int queueIndex = NOT_QUEUED;
+    /** The flow's key in {@link RoutingQueue}. */
+    public long queueKey = NOT_QUEUED;
 
     RecordState recordState = RecordState.CLEAN;
     public boolean isRemoved;

@@ -23,7 +23,7 @@ public final class DomainContext {
     public final UpdatePipeline pipeline;
     public final ReportBuffer reports = new ReportBuffer();
     public final ConditionTable conditions;
-    public final DisplacedTraffic displacedTraffic = new DisplacedTraffic();
+    public final DisplacedTraffic displacedTraffic;
     public final Neighbours neighbours;
     public final LegTable legs;
     public final SwitchResources switchResources;
@@ -39,6 +39,7 @@ public final class DomainContext {
         this.environment = environment;
         this.dataPlane = dataPlane;
         settings = environment.getDomainSettings();
+        displacedTraffic = new DisplacedTraffic(environment.getSettings().deadlineNs());
         interior = new Interior(inventory, settings);
         conditions = new ConditionTable(reports::addConditionState, environment.getTimeNs());
         interior.router.setConditionSink(conditions::addCondition);

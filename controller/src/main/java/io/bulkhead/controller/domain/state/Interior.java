@@ -240,7 +240,7 @@ public final class Interior {
         return !hasCapacity(leg, 0, List.of());
     }
 
-    private static long sumCredits(List<Reservation> credits, int link) {
+    public static long sumCredits(List<Reservation> credits, int link) {
         long sumKbps = 0;
         for (Reservation credit : credits) {
             for (int index = 0; index < credit.leg().getLinkCount(); index++) {

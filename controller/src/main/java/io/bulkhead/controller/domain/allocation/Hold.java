@@ -1,0 +1,45 @@
+package io.bulkhead.controller.domain.allocation;
+
+import io.bulkhead.controller.domain.ingress.IngressFlow;
+import io.bulkhead.routing.CapacityLedger;
+import io.bulkhead.routing.Leg;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Capacity on some legs, set aside in memory for a flow that has not been committed to them. */
+final class Hold {
+    final long flowKey;
+    final List<Leg> legs;
+    final long bandwidthKbps;
+    final int rank;
+
+    /** Set if this domain routes the flow, and so may end the hold by itself. */
+    @Nullable
+    IngressFlow localFlow;
+
+    /** The ledger of a plan, or null for the real one. */
+    @Nullable
+    CapacityLedger overlay;
+
+    /** It fitted only with the credit for a path that it is to replace. */
+    boolean isOverbooked;
+
+    /** A more urgent request may displace it: it is real, and has been neither prepared nor released. */
+    boolean isRevocable;
+
+    Hold(long flowKey, List<Leg> legs, long bandwidthKbps, int rank) {
+        this.flowKey = flowKey;
+        this.legs = legs;
+        this.bandwidthKbps = bandwidthKbps;
+        this.rank = rank;
+    }
+
+    boolean crossesLink(int directedLink) {
+        for (Leg leg : legs) {
+            if (leg.hasLink(directedLink)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
