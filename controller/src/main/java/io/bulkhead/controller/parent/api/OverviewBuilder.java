@@ -19,12 +19,14 @@ import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.Evidence;
 import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.Overview;
+import io.bulkhead.protocol.PortFault;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -106,6 +108,7 @@ public final class OverviewBuilder {
                         alarm.getDetail(),
                         alarm.getElementCount(),
                         List.of()));
+        addLinkFaultAlarms(alarms);
         alarmsByKey = alarms;
         return overview.addAllAlarms(alarms.values());
     }
@@ -117,6 +120,19 @@ public final class OverviewBuilder {
             String detail = LinkCapacities.describeOvercommitment(link.hasReservableKbps(), link.getReservableKbps());
             addAlarm(alarms, "link_overcommitted", link.getId(), detail);
         }
+    }
+
+    private void addLinkFaultAlarms(Map<String, Alarm> alarms) {
+        trust.getLinkFaults().getFindings().forEach((exit, finding) -> {
+            for (PortFault fault : topology.isOuterLink(exit >> 1) ? List.<PortFault>of() : finding.getFaultsList()) {
+                String kind = "link_" + fault.name().toLowerCase(Locale.ROOT);
+                String subject = topology.getLink(exit >> 1).getId();
+                String reporter = alarms.containsKey(kind + " " + subject)
+                        ? "both of its ends"
+                        : children.getChild(topology.getFromDomain(exit)).id;
+                addAlarm(alarms, kind, subject, "reported by " + reporter + "; it is a last resort for new paths");
+            }
+        });
     }
 
     /** A region that is down, or has lost its disks, reports alarms that lack the latest decisions about its domains. */

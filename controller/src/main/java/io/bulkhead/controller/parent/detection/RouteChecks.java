@@ -312,9 +312,10 @@ final class RouteChecks {
                         Observers.listQueueingDomains(children, route, loss.fromIndex(), loss.toIndex()))
                 .noneMatch(domain -> children.getChild(domain).hasUnreachableDomain());
         Evidence evidence = loss.getEvidence(isPinged);
+        // A faulty port may pass other frames than these, so its route is not shut either.
+        boolean isExcused = trust.getLinkFaults().excuseLoss(route, loss.fromIndex(), loss.toIndex(), nowNs);
         // A domain that cannot report its cuts explains the loss, and gets no new path anyway.
-        if (!loss.spansTransitDomain(route, this::cannotReportCuts)
-                && !trust.getLinkFaults().excuseLoss(route, loss.fromIndex(), loss.toIndex(), nowNs)) {
+        if (!isExcused && !loss.spansTransitDomain(route, this::cannotReportCuts)) {
             attributeLoss(route, loss, evidence, nowNs);
             if (evidence != Evidence.LATE) {
                 listener.onLoss(route, loss, evidence == Evidence.PROVEN, passesProbes, nowNs);
@@ -326,7 +327,7 @@ final class RouteChecks {
                     route, evidence == Evidence.LATE ? LATE_HEALTH : LOSSY_HEALTH, loss.fromIndex(), loss.toIndex());
             lossy.hasSteadyLoss |= loss.kind() == Loss.Kind.STEADY;
             lossy.deliversSomePackets |= check.meter.losesSomeProbes();
-            if (loss.kind() == Loss.Kind.TOTAL) {
+            if (loss.kind() == Loss.Kind.TOTAL && !isExcused) {
                 applySilence(lossy, loss, isPinged, nowNs);
             }
         }
