@@ -11,7 +11,6 @@ import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.Reserve;
-import io.bulkhead.routing.Ranks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -50,6 +49,9 @@ public final class Allocator<T extends Demand> {
 
         default void onRoundAnswered(T demand, int lastDomain) {}
 
+        /** The grant that follows has waited {@code waitNs} on the word of a transit domain. */
+        default void onGrantDelayed(T demand, int domain, long waitNs) {}
+
         /** Returns the demand of the flow that has a direction with {@code flowKey}, if there is one. */
         default @Nullable T findDemand(long flowKey) {
             return null;
@@ -75,7 +77,7 @@ public final class Allocator<T extends Demand> {
     private record SearchTask<T>(List<T> demands, Runnable join) {}
 
     final HoldLedger holds;
-    final UnresolvedDemand unresolved = new UnresolvedDemand();
+    final UnresolvedDemand unresolved;
 
     private final ParentContext parent;
     private final Listener<T> listener;
@@ -85,8 +87,7 @@ public final class Allocator<T extends Demand> {
     /** Their deferred searches have finished. */
     private final List<T> searched = new ArrayList<>();
 
-    /** By rank: the demands that wait for their grant, and some that no longer do. */
-    private final List<List<T>> agreed = new ArrayList<>();
+    private final GrantQueue<T> agreed;
 
     private IntToLongFunction outsideDemandKbps = rank -> 0;
     private int remainingStartCount;
@@ -95,9 +96,9 @@ public final class Allocator<T extends Demand> {
         this.parent = parent;
         this.listener = listener;
         holds = new HoldLedger(ledger);
-        for (int rank = 0; rank < Ranks.COUNT; rank++) {
-            agreed.add(new ArrayList<>());
-        }
+        unresolved = new UnresolvedDemand(parent.topology().getDomainCount());
+        agreed = new GrantQueue<>(
+                holds, unresolved, parent.getSettings().deadlineNs(), this::grantDemand, this::revokeHolds);
     }
 
     /** In a region: {@code sumMoreUrgentKbps} returns, for a rank, what the group above may ask for at more urgent ones. */
@@ -110,9 +111,11 @@ public final class Allocator<T extends Demand> {
         return holds.copyAvailableKbps(rank);
     }
 
-    /** Returns the bandwidth of the demands of {@code rank} for which less urgent ones leave capacity. */
+    /** Returns the bandwidth of the demands of {@code rank}, here and above, for which less urgent ones leave capacity. */
     public long getUnresolvedKbps(int rank) {
-        return unresolved.getBandwidthKbps(rank);
+        return unresolved.getBandwidthKbps(rank)
+                + outsideDemandKbps.applyAsLong(rank + 1)
+                - outsideDemandKbps.applyAsLong(rank);
     }
 
     /** Has less urgent demands leave capacity for the new {@code demand}, until one deadline after {@code sinceNs}. */
@@ -135,7 +138,7 @@ public final class Allocator<T extends Demand> {
     public void beginNegotiation(T demand, Negotiation negotiation) {
         releaseHolds(demand);
         demand.negotiation = negotiation;
-        demand.interiorFreeKbps = Long.MAX_VALUE;
+        demand.clearFreeBandwidths();
         queueDemand(demand);
     }
 
@@ -202,7 +205,7 @@ public final class Allocator<T extends Demand> {
         searched.clear();
         runSearches(view, nowNs);
         startDeferredSearches();
-        grantDemands(nowNs);
+        agreed.decideGrants(outsideDemandKbps, nowNs);
         return queue.peek(maxStartCount > 0) != null;
     }
 
@@ -287,8 +290,7 @@ public final class Allocator<T extends Demand> {
             sendRequests(demand, ask, nowNs);
         } else if (step instanceof Step.Agreed && !demand.isDryRun()) {
             setState(demand, State.AGREED);
-            demand.agreedNs = Math.min(demand.agreedNs, nowNs);
-            agreed.get(demand.rank).add(demand);
+            agreed.add(demand, nowNs);
         } else {
             setState(demand, State.IDLE);
             listener.onFinished(demand, step, nowNs);
@@ -343,8 +345,9 @@ public final class Allocator<T extends Demand> {
                 : 0;
         for (int index = 0; index < victimCount; index++) {
             T victim = listener.findDemand(answer.getDisplacedFlowKeys(index));
+            // A victim that has lost its holds meanwhile has made room too.
             if (victim == null
-                    || victim.negotiation == null
+                    || victim.state == State.IDLE
                     || victim.rank <= claimant.rank
                     || victim.displacementCount >= MAX_DISPLACEMENT_COUNT) {
                 continue;
@@ -371,35 +374,15 @@ public final class Allocator<T extends Demand> {
         }
     }
 
-    private void grantDemands(long nowNs) {
-        long moreUrgentKbps = 0;
-        for (int rank = 0; rank < Ranks.COUNT; rank++) {
-            if (!agreed.get(rank).isEmpty()) {
-                long marginKbps = moreUrgentKbps + outsideDemandKbps.applyAsLong(rank);
-                agreed.get(rank)
-                        .removeIf(demand -> demand.state != State.AGREED || decideGrant(demand, marginKbps, nowNs));
-            }
-            moreUrgentKbps += unresolved.getBandwidthKbps(rank);
-        }
-    }
-
-    /** Grants or revokes {@code demand}, or returns false if it must wait. */
-    private boolean decideGrant(T demand, long moreUrgentKbps, long nowNs) {
-        boolean isUncontested =
-                demand.interiorFreeKbps >= moreUrgentKbps && holds.hasRoom(demand, demand.rank - 1, moreUrgentKbps);
-        if (!isUncontested && !holds.hasRoom(demand, -1, 0)) {
-            revokeHolds(demand);
-            return true;
-        }
-        if (!isUncontested && nowNs - demand.agreedNs < parent.getSettings().deadlineNs()) {
-            return false;
-        }
+    private void grantDemand(T demand) {
         Step step = Objects.requireNonNull(demand.step);
         holds.release(demand);
         setState(demand, State.IDLE);
         demand.negotiation = null;
         demand.step = null;
-        listener.onFinished(demand, step, nowNs);
-        return true;
+        if (demand.transitWaitEndNs > demand.agreedNs) {
+            listener.onGrantDelayed(demand, demand.tightestTransitDomain, demand.transitWaitEndNs - demand.agreedNs);
+        }
+        listener.onFinished(demand, step, parent.getTimeNs());
     }
 }

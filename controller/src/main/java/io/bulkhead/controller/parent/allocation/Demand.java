@@ -36,6 +36,8 @@ public abstract class Demand {
     final long reverseKey;
 
     final int bandwidthKbps;
+    final int sourceDomain;
+    final int destinationDomain;
 
     /** See {@link io.bulkhead.routing.Ranks}. */
     int rank;
@@ -46,6 +48,9 @@ public abstract class Demand {
     boolean isContending;
 
     long contentionEndNs;
+
+    /** It is refused only for the absence of a child that is expected soon, so it still counts as unresolved. */
+    boolean isAwaitingChild;
 
     /** Null until the demand starts. */
     @Nullable
@@ -83,8 +88,21 @@ public abstract class Demand {
     /** The domains of the candidate paths. Each has a hold until the prepare, and the source until the commit. */
     BitSet domains = NO_DOMAINS;
 
-    /** The least free bandwidth that a child has reported beside one of its holds. */
-    long interiorFreeKbps = Long.MAX_VALUE;
+    /** The least free bandwidth that the source's domain has reported beside one of its holds. */
+    long sourceFreeKbps = Long.MAX_VALUE;
+
+    long destinationFreeKbps = Long.MAX_VALUE;
+
+    /** The same for all other domains together, and the one that reported it. */
+    long transitFreeKbps = Long.MAX_VALUE;
+
+    int tightestTransitDomain = -1;
+
+    /** The last wait for its grant that {@link #transitFreeKbps} has caused ended at this time. */
+    long transitWaitEndNs = Long.MIN_VALUE;
+
+    /** The {@link #domains} under which {@link UnresolvedDemand} has counted it. */
+    BitSet countedDomains = NO_DOMAINS;
 
     /** When it first waited for its grant. */
     long agreedNs = Long.MAX_VALUE;
@@ -92,7 +110,10 @@ public abstract class Demand {
     /** See {@link UnresolvedDemand#hadCompetitor}. */
     long departureCount;
 
-    protected Demand(long flowKey, long reverseKey, int bandwidthKbps, int rank) {
+    protected Demand(
+            long flowKey, long reverseKey, int bandwidthKbps, int rank, int sourceDomain, int destinationDomain) {
+        this.sourceDomain = sourceDomain;
+        this.destinationDomain = destinationDomain;
         this.flowKey = flowKey;
         this.reverseKey = reverseKey;
         this.bandwidthKbps = bandwidthKbps;
@@ -142,17 +163,34 @@ public abstract class Demand {
         return domains.get(domain);
     }
 
+    void clearFreeBandwidths() {
+        sourceFreeKbps = Long.MAX_VALUE;
+        destinationFreeKbps = Long.MAX_VALUE;
+        transitFreeKbps = Long.MAX_VALUE;
+    }
+
+    private void addFreeBandwidth(int domain, long freeKbps) {
+        if (domain == sourceDomain) {
+            sourceFreeKbps = Math.min(sourceFreeKbps, freeKbps);
+        } else if (domain == destinationDomain) {
+            destinationFreeKbps = Math.min(destinationFreeKbps, freeKbps);
+        } else if (freeKbps < transitFreeKbps) {
+            transitFreeKbps = freeKbps;
+            tightestTransitDomain = domain;
+        }
+    }
+
     /** Runs on any thread. */
     void search(TopologyView view, long[] availableKbps) {
         Negotiation running = Objects.requireNonNull(negotiation);
         if (hasLostHolds) {
             running.discardHolds();
-            interiorFreeKbps = Long.MAX_VALUE;
+            clearFreeBandwidths();
         } else if (answeredRound != null) {
             answeredRound.passAnswers((answer, domain) -> {
                 running.addAnswer(domain, answer);
                 if (answer.hasFreeKbps()) {
-                    interiorFreeKbps = Math.min(interiorFreeKbps, Integer.toUnsignedLong(answer.getFreeKbps()));
+                    addFreeBandwidth(domain, Integer.toUnsignedLong(answer.getFreeKbps()));
                 }
             });
         }

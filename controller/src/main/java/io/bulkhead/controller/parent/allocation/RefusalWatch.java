@@ -164,6 +164,7 @@ public final class RefusalWatch<T extends Demand> {
                         && allocator.unresolved.hadCompetitor(demand);
         entries.add(entry);
         demand.refusal = entry;
+        demand.isAwaitingChild = listener.isAwaitingChild(demand, entry.refusal, nowNs);
         suspendDemand(demand);
         // This subscribes to the conditions.
         int unused = entry.shortage.findRelievedDomain(parent.children()::isConditionTrue);

@@ -3,13 +3,17 @@ package io.bulkhead.controller.parent.allocation;
 import io.bulkhead.controller.parent.allocation.Demand.State;
 import io.bulkhead.routing.Ranks;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /** Changes the demands' states, and sums by rank the contending demands that have neither paths nor a final refusal. */
 final class UnresolvedDemand {
-    /** By rank. An agreed demand is left out, since its holds show which links it needs. */
+    /** By rank. An agreed demand is left out, since its holds show which links it needs. So is a refused one: most stay refused. */
     private final long[] bandwidthsKbps = new long[Ranks.COUNT];
+
+    /** By rank and domain. */
+    private final long[][] domainBandwidthsKbps;
 
     /** By rank: the demands that have holds or may get some, and when that number last fell. */
     private final int[] activeCounts = new int[Ranks.COUNT];
@@ -19,7 +23,8 @@ final class UnresolvedDemand {
             new PriorityQueue<>(Comparator.comparingLong(demand -> demand.contentionEndNs));
     private long departureCount;
 
-    UnresolvedDemand() {
+    UnresolvedDemand(int domainCount) {
+        domainBandwidthsKbps = new long[Ranks.COUNT][domainCount];
         Arrays.fill(lastActiveNs, Long.MIN_VALUE);
     }
 
@@ -52,18 +57,38 @@ final class UnresolvedDemand {
         }
         addDemand(demand, -1);
         demand.state = state;
+        demand.countedDomains = demand.domains;
         addDemand(demand, 1);
     }
 
     private void addDemand(Demand demand, int sign) {
-        if (demand.isContending && demand.state != State.IDLE) {
-            bandwidthsKbps[demand.rank] += demand.state == State.AGREED ? 0 : (long) sign * demand.bandwidthKbps;
-            activeCounts[demand.rank] += isActive(demand.state) ? sign : 0;
+        if (!demand.isContending || demand.state == State.IDLE) {
+            return;
+        }
+        activeCounts[demand.rank] += isActive(demand.state) ? sign : 0;
+        if (demand.state == State.AGREED || (demand.state == State.REFUSED && !demand.isAwaitingChild)) {
+            return;
+        }
+        long changeKbps = (long) sign * demand.bandwidthKbps;
+        bandwidthsKbps[demand.rank] += changeKbps;
+        long[] byDomain = domainBandwidthsKbps[demand.rank];
+        BitSet domains = demand.countedDomains;
+        for (int domain = domains.nextSetBit(0); domain >= 0; domain = domains.nextSetBit(domain + 1)) {
+            byDomain[domain] += changeKbps;
+        }
+        if (domains.isEmpty()) {
+            byDomain[demand.sourceDomain] += changeKbps;
+            byDomain[demand.destinationDomain] += demand.destinationDomain == demand.sourceDomain ? 0 : changeKbps;
         }
     }
 
     private static boolean isActive(State state) {
         return state != State.IDLE && state != State.PARKED && state != State.REFUSED;
+    }
+
+    /** Returns, by domain, the part of {@link #getBandwidthKbps} that has an endpoint or a candidate there. The caller must not change it. */
+    long[] getDomainBandwidthsKbps(int rank) {
+        return domainBandwidthsKbps[rank];
     }
 
     long getBandwidthKbps(int rank) {

@@ -63,7 +63,13 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
         RelatedPaths relatedPaths = RelatedPaths.NONE;
 
         EntryAttempt(Entry entry, Queue<Entry> queue, long holdKey) {
-            super(holdKey, entry.flow.getReverse() == null ? 0 : REVERSE_KEY_BIT | holdKey, entry.bandwidthKbps, 0);
+            super(
+                    holdKey,
+                    entry.flow.getReverse() == null ? 0 : REVERSE_KEY_BIT | holdKey,
+                    entry.bandwidthKbps,
+                    0,
+                    entry.flow.source.getDomain(),
+                    entry.flow.destination.getDomain());
             this.entry = entry;
             this.queue = queue;
 

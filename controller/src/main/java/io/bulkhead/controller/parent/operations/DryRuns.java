@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent.operations;
 
+import static io.bulkhead.routing.BoundaryTopology.NO_DOMAIN;
+
 import io.bulkhead.allocation.Negotiation;
 import io.bulkhead.allocation.RelatedPaths;
 import io.bulkhead.allocation.RelatedPaths.GroupPath;
@@ -55,7 +57,9 @@ final class DryRuns implements Allocator.Listener<DryRuns.DryRun> {
                     key,
                     spec.getBidirectional() ? key + 1 : 0,
                     spec.getBandwidthKbps(),
-                    Ranks.computeRank(Ranks.Urgency.REQUESTED, spec.getPriority()));
+                    Ranks.computeRank(Ranks.Urgency.REQUESTED, spec.getPriority()),
+                    NO_DOMAIN,
+                    NO_DOMAIN);
             this.spec = spec;
             this.heldPaths = heldPaths;
             this.relatedPaths = relatedPaths;

@@ -21,7 +21,13 @@ final class FlowDemand extends Demand {
     Update update;
 
     FlowDemand(Flow flow, int rank) {
-        super(flow.key, getReverseKey(flow), flow.getSpec().getBandwidthKbps(), rank);
+        super(
+                flow.key,
+                getReverseKey(flow),
+                flow.getSpec().getBandwidthKbps(),
+                rank,
+                flow.source.getDomain(),
+                flow.destination.getDomain());
         this.flow = flow;
         generation = FlowTask.of(flow).generation;
     }

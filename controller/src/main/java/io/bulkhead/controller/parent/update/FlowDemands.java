@@ -25,6 +25,7 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
     private final Refusals refusals;
     private final RefusalWatch<FlowDemand> watch;
     private boolean isWarmingUp = true;
+    private long linksConfirmedNs = Long.MIN_VALUE;
     private int queuedCount;
     private long retryCount;
 
@@ -65,6 +66,11 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
 
     boolean isWarmingUp() {
         return isWarmingUp;
+    }
+
+    /** The links of a child's new leader are unknown until its neighbours have reported its tokens. */
+    void onSessionOpened(long nowNs) {
+        linksConfirmedNs = nowNs + context.settings.deadlineNs() / 4;
     }
 
     void endWarmUp() {
@@ -144,16 +150,15 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
 
     @Override
     public boolean isAwaitingChild(FlowDemand demand, Refusal refusal, long nowNs) {
-        if (isWarmingUp || refusal.getReason() != RefusalReason.DOMAIN_UNAVAILABLE) {
-            return isWarmingUp;
-        }
         Child endDomain = refusals.findAbsentEndDomain(demand.flow);
-        if (endDomain != null) {
-            return endDomain.isFailingOver(nowNs);
+        if (isWarmingUp || endDomain != null) {
+            return isWarmingUp || (endDomain != null && endDomain.isFailingOver(nowNs));
         }
+        boolean needsAbsentChild = refusal.getReason() == RefusalReason.DOMAIN_UNAVAILABLE
+                && parent.children().getAll().stream().anyMatch(child -> child.isFailingOver(nowNs));
         // A liar can fail over again and again.
         return nowNs - FlowTask.of(demand.flow).demandedNs < context.settings.deadlineNs()
-                && parent.children().getAll().stream().anyMatch(child -> child.isFailingOver(nowNs));
+                && (needsAbsentChild || nowNs < linksConfirmedNs);
     }
 
     @Override

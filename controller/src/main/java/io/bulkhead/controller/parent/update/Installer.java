@@ -66,6 +66,12 @@ final class Installer implements RouteVerifier.Listener<Update> {
         update.newPaths = createPaths(update, agreed, nowNs);
         update.enterPhase(Update.Phase.PREPARING, nowNs);
         update.minProofNs = nowNs - MAX_PROOF_AGE_NS;
+        for (Flow direction : update.flow.getDirections()) {
+            // The domain of a direction's ingress keeps the first legs until the commit.
+            Objects.requireNonNull(context.children.getSource(direction).getSession())
+                    .getOutbox()
+                    .addPreparedHolds(direction.key);
+        }
         IntList hopDomains = listHopDomains(update.newPaths);
         if (hopDomains.isEmpty()) {
             verifyUpdate(update, nowNs);
@@ -120,11 +126,8 @@ final class Installer implements RouteVerifier.Listener<Update> {
         // The end of a session ends the updates that hold anything in it.
         Session session = Objects.requireNonNull(child.getSession());
         for (Flow direction : update.flow.getDirections()) {
-            // The domain of a direction's ingress keeps the first legs until the commit.
             if (domain != direction.source.getDomain()) {
                 session.getOutbox().addReleasedHolds(direction.key);
-            } else if (child.isRegion) {
-                session.getOutbox().addPreparedHolds(direction.key);
             }
         }
         openRounds.addDomain(domain);

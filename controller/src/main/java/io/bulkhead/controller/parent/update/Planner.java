@@ -246,6 +246,15 @@ final class Planner implements Allocator.Listener<FlowDemand> {
         timeouts.chargeRound(demand.getUpdate(), lastDomain);
     }
 
+    /** A liar must not gain a second deadline so, and an honest domain needs a quarter of its own for the hops. */
+    @Override
+    public void onGrantDelayed(FlowDemand demand, int domain, long waitNs) {
+        Update update = demand.getUpdate();
+        int maxPenalty =
+                FailureHistory.DEADLINE_PENALTY - FailureHistory.LAST_RESORT_PENALTY - update.getPenalty(domain);
+        update.addPenalty(domain, Math.min(updates.computePenalty(waitNs), maxPenalty));
+    }
+
     @Override
     public void onDomainAbsent(FlowDemand demand, int domain, long nowNs) {
         updates.interruptUpdate(demand.getUpdate(), domain, nowNs);

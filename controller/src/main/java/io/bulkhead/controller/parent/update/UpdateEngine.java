@@ -100,6 +100,7 @@ public final class UpdateEngine {
         synchronizer.synchronize(child, session, hello, nowNs);
         recovery.shutBrokenPaths(child, session);
         failureReports.repeatQueries(child);
+        planner.demands.onSessionOpened(nowNs);
     }
 
     /** The child's holds end with its session, so the updates that rely on them start again. */
