@@ -136,6 +136,9 @@ public final class RandomScenario {
         if (drawFullChance(0.1)) {
             runWithoutFaults();
         }
+        if (drawFullChance(0.2)) {
+            new RandomOverload(simulation, options.mode()).runRound();
+        }
         requests.deleteAllFlows();
         simulation.quiescence().waitUntilEmpty();
     }

@@ -290,7 +290,8 @@ class DetectionTest {
     void blackholeIsExcludedUntilItDeliversAgain(boolean passesProbes) {
         ChainFixture fixture = new ChainFixture(HUBS);
         List<FlowSpec> flows = startHubFlows(fixture);
-        FlowSpec captive = flows.get(3);
+        // Through c and other flows' domains, it could go around the interior link of x.
+        FlowSpec captive = fixture.putFlow(flows.get(3).toBuilder().addExcludeDomains("c"), 2_000);
         AtomicInteger deliveredCount = fixture.startTraffic(captive);
 
         fixture.dropPackets(passesProbes, fixture.getWire("x")::equals);

@@ -107,6 +107,23 @@ class OverloadTest {
         assertRecovered(fixture, flows);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1_200, 3_500, 12_000})
+    void stallOfTheParentCountsAgainstNoChild(int stallMs) {
+        ChainFixture fixture = new ChainFixture(STAR);
+        List<FlowSpec> flows = new ArrayList<>(startFlows(fixture));
+        List<String> complaints = recordComplaints(fixture, flows);
+
+        // Each stall begins at another step of an update.
+        for (int offsetMs = 1; offsetMs < 16; offsetMs += 2) {
+            flows.add(fixture.putFlow(fixture.createFlow("s0", "d1"), offsetMs));
+            fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.PAUSE, stallMs * MS, true);
+            fixture.runForMs(stallMs + 3_000);
+        }
+
+        assertNoChildIsBlamed(fixture, flows, complaints);
+    }
+
     @Test
     void backlogOfTheParentCountsAgainstNoChild() {
         ChainFixture fixture = new ChainFixture(STAR);
@@ -125,7 +142,7 @@ class OverloadTest {
         assertNoChildIsBlamed(fixture, flows, complaints);
     }
 
-    /** The parent's stall is excused once. It used to lengthen the following deadlines by four times its duration. */
+    /** The parent's stall is excused once. */
     @Test
     void stallOfTheParentGivesASilentDomainNoMoreTime() {
         ChainFixture fixture = new ChainFixture("200 a b e", "400 a x e", "600 a c e");

@@ -56,6 +56,16 @@ public final class Deadlines {
         return children.clock.getElapsedNs(startNs);
     }
 
+    /** As {@link #getWaitNs}, less the time that most children need for an answer. */
+    public long getExcessWaitNs(long startNs) {
+        return Math.max(0, getWaitNs(startNs + LAG_MULTIPLE / 2 * runningLagNs));
+    }
+
+    /** Returns a time whose {@link #getWaitNs} is at least {@code waitNs}. */
+    public long findStartNs(long waitNs) {
+        return children.clock.findStartNs(waitNs);
+    }
+
     /** Returns the {@link #getWaitNs} of the oldest command that the child has not applied. */
     public long getLagNs(Session session, long nowNs) {
         return getWaitNs(session.getOldestUnappliedNs(nowNs));
@@ -66,7 +76,7 @@ public final class Deadlines {
         return runningClock.getElapsedNs(startNs);
     }
 
-    /** Returns the time to add to a deadline. */
+    /** Returns the real time that the present lag adds to a round. A timeout of a child uses {@link #getWaitNs} instead. */
     public long getCongestionNs() {
         return LAG_MULTIPLE * medianLagNs + backlogNs;
     }
@@ -82,8 +92,11 @@ public final class Deadlines {
                 .mapToLong(session -> session.getOldestUnappliedNs(nowNs))
                 .sorted()
                 .toArray();
-        // The lag of an only child would excuse itself.
-        long medianTimeNs = oldestTimesNs.length < 2 ? nowNs : oldestTimesNs[oldestTimesNs.length / 2];
+        // A child's own lag excuses it only if it has no siblings, whose flows it could delay.
+        long medianTimeNs =
+                oldestTimesNs.length < Math.min(2, Math.max(1, children.getAll().size()))
+                        ? nowNs
+                        : oldestTimesNs[oldestTimesNs.length / 2];
         runningClock.addTick(1);
         double decay = StrictMath.exp((double) (measuredNs - nowNs) / DECAY_NS);
         medianLagNs = Math.max((long) (medianLagNs * decay), nowNs - medianTimeNs);

@@ -40,9 +40,20 @@ final class ScaledClock {
         return getReadingNs(realClock.getAsLong()) - getReadingNs(startNs);
     }
 
+    /** The inverse of {@link #getElapsedNs}, rounded down to a tick. */
+    long findStartNs(long elapsedNs) {
+        long readingNs = getReadingNs(realClock.getAsLong()) - elapsedNs;
+        int index = findFloorIndex(readingsNs, readingNs);
+        return index < 0 ? tickTimesNs.getLong(0) - (readingsNs.getLong(0) - readingNs) : tickTimesNs.getLong(index);
+    }
+
+    private static int findFloorIndex(LongArrayList values, long value) {
+        int found = LongArrays.binarySearch(values.elements(), 0, values.size(), value);
+        return found >= 0 ? found : -found - 2;
+    }
+
     private long getReadingNs(long timeNs) {
-        int found = LongArrays.binarySearch(tickTimesNs.elements(), 0, tickTimesNs.size(), timeNs);
-        int index = found >= 0 ? found : -found - 2;
+        int index = findFloorIndex(tickTimesNs, timeNs);
         if (index < 0) {
             return readingsNs.getLong(0) - (tickTimesNs.getLong(0) - timeNs);
         }

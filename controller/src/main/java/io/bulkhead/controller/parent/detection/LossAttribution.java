@@ -69,8 +69,8 @@ public final class LossAttribution implements FailureHandler.LossListener {
             if (losses.routeLabels.add(route.label)
                     && losses.routeLabels.size() >= MIN_LOSS_COUNT
                     && losses.commonCulprits.cardinality() == 1) {
-                String detail = losses.routeLabels.size()
-                        + " routes that have no other domain in common lost packets in or next to it";
+                String detail = losses.routeLabels.size() + " routes that have no other domain in common "
+                        + (isProven ? "lost packets" : "have overdue packets") + " in or next to it";
                 blameDomain(domain, route, detail, isProven ? Suspicion.WEAK : Suspicion.UNPROVEN, nowNs);
             }
         }
@@ -89,9 +89,10 @@ public final class LossAttribution implements FailureHandler.LossListener {
 
     @Override
     public void onProbesLost(Route route, int fromIndex, int toIndex, boolean hasWitness, long nowNs) {
-        if (hasWitness) {
-            // The last counter was 0 after the domains before it had answered pings.
-            recordLoss(route, fromIndex, toIndex, route.getUnreachedNs() > route.createdNs, nowNs);
+        // A first probe has only a short timeout, so the last counter must have been 0 after all earlier domains
+        // answered pings.
+        if (hasWitness && route.getUnreachedNs() > route.createdNs) {
+            recordLoss(route, fromIndex, toIndex, true, nowNs);
         }
         reportToRegions(route, fromIndex, toIndex, false);
     }

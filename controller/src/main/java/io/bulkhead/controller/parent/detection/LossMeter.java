@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +111,8 @@ final class LossMeter {
         /** The greatest lower bound since the last steady loss. */
         long maxLowerBound = Long.MIN_VALUE;
 
-        /** How many packets have passed since that bound, less what the losses among them outweigh. */
+        long lastLowerBound = Long.MIN_VALUE;
+        /** How many packets have passed since {@link #maxLowerBound}, less what the losses among them outweigh. */
         long lossFreeCount;
 
         boolean hasSettledPackets;
@@ -141,7 +143,7 @@ final class LossMeter {
 
         /** Tells steady loss from a burst sooner than {@link #secondBound} does, if the bounds are loose. */
         boolean isLossGrowing() {
-            return lossyMeasurementCount >= 2 && lostCount > measuredLostCount && lostCount >= 3 * firstLostCount;
+            return lossyMeasurementCount >= 2 && lostCount > measuredLostCount && lostCount > 2 * firstLostCount;
         }
     }
 
@@ -316,10 +318,10 @@ final class LossMeter {
                         pair.fromIndex <= fromIndex && pair.toIndex >= toIndex && pair.lossFreeCount >= packetCount);
     }
 
-    /** Starts the count of {@link #isLossFree} anew. */
+    /** Starts the count of {@link #isLossFree} anew. A missing packet that arrives after all counts for many. */
     void resetLossFreeCounts() {
         for (Pair pair : pairs) {
-            pair.maxLowerBound = Long.MIN_VALUE;
+            pair.maxLowerBound = pair.lastLowerBound;
             pair.lossFreeCount = 0;
         }
     }
@@ -400,6 +402,7 @@ final class LossMeter {
             return null;
         }
         long lowerBound = getOffset(sent, received);
+        pair.lastLowerBound = lowerBound;
         pair.maxLowerBound = Math.max(pair.maxLowerBound, lowerBound);
         if (lowerBound <= pair.bound) {
             return null;
@@ -445,6 +448,7 @@ final class LossMeter {
         if (nearlyTotal == null) {
             return null;
         }
+        pair.lastLowerBound = getOffset(Objects.requireNonNull(findLastBefore(upstream, cutoffs.getLatestNs())), last);
         while (!hasOnlyProbes(downstream, firstIndex)) {
             firstIndex++;
         }

@@ -278,6 +278,9 @@ final class RouteChecks {
 
     private void queueFindings(RouteCheck check, List<Loss> losses, Listener listener) {
         Route route = check.route;
+        // The group above sees more of what happens between two visits of an inherited route.
+        losses.removeIf(found -> Arrays.stream(route.domains, found.fromIndex(), found.toIndex())
+                .anyMatch(domain -> domain == topology.getOutsideDomain()));
         Loss loss =
                 losses.stream().filter(Loss::isConfirmed).findFirst().orElse(losses.isEmpty() ? null : losses.get(0));
         for (int index = 1; index < route.links.length; index++) {
@@ -388,7 +391,9 @@ final class RouteChecks {
                             ? "probes overtook all packets"
                             : "all packets timed out despite answered pings",
                     nowNs);
-        } else if ((isDrained || isOverdue) && !lossy.impairment.health().equals(SILENT_HEALTH)) {
+        } else if ((isDrained || isOverdue)
+                && !lossy.route.isInherited
+                && !lossy.impairment.health().equals(SILENT_HEALTH)) {
             impairRoute(lossy.route, SILENT_HEALTH, loss.fromIndex(), loss.toIndex());
             failures.invalidateSilentRoute(lossy.route, loss.fromIndex(), loss.toIndex(), nowNs);
         }

@@ -101,24 +101,20 @@ final class ActiveUpdates {
         restartUpdate(update, nowNs);
     }
 
-    /** Returns the part of a wait that congestion does not explain, in the unit of {@link FailureHistory}. */
+    /** Returns the part of a wait, which ends now, that congestion does not explain, in the unit of {@link FailureHistory}. */
     int computePenalty(long waitNs) {
-        return computePenalty(waitNs, context.parent.deadlines().getCongestionNs());
+        return convertToPenalty(context.parent.deadlines().getExcessWaitNs(context.parent.getTimeNs() - waitNs));
     }
 
-    /** As {@link #computePenalty}, but congestion does not excuse a domain at which routes lose their probes. */
+    /** As {@link #computePenalty}, but a domain at which routes lose their probes gets no allowance for the usual round trip. */
     int computeFailurePenalty(int domain, long lostNs, long nowNs) {
-        return computePenalty(
-                lostNs,
-                context.implications.isImplicated(domain, nowNs)
-                        ? 0
-                        : context.parent.deadlines().getCongestionNs());
+        return context.implications.isImplicated(domain, nowNs)
+                ? convertToPenalty(context.parent.deadlines().getWaitNs(nowNs - lostNs))
+                : computePenalty(lostNs);
     }
 
-    int computePenalty(long waitNs, long congestionNs) {
-        long penalty = FailureHistory.DEADLINE_PENALTY
-                * (waitNs - congestionNs / 2)
-                / (context.settings.deadlineNs() + congestionNs / 2);
+    int convertToPenalty(long waitNs) {
+        long penalty = FailureHistory.DEADLINE_PENALTY * waitNs / context.settings.deadlineNs();
         return (int) Longs.constrainToRange(penalty, 0, FailureHistory.DEADLINE_PENALTY);
     }
 

@@ -4,6 +4,7 @@ import io.bulkhead.allocation.DomainCosts;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.Deadlines;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.DelayQueue;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 final class PendingFlows {
     private final long checkIntervalNs;
     private final Children children;
+    private final Deadlines deadlines;
     private final AbstractNetwork network;
     private final TrustRegistry trust;
     private final Refusals refusals;
@@ -35,6 +37,7 @@ final class PendingFlows {
 
     PendingFlows(ParentContext parent, Refusals refusals) {
         children = parent.children();
+        deadlines = parent.deadlines();
         network = parent.network();
         trust = parent.trust();
         checkIntervalNs = parent.getSettings().deadlineNs();
@@ -58,14 +61,15 @@ final class PendingFlows {
         }
     }
 
-    void checkFlows(long congestionNs, long nowNs) {
+    void checkFlows(long nowNs) {
         damagedFlows.drainDue(nowNs, flow -> checkFlow(flow, nowNs));
         liarRequests.drainDue(nowNs, flow -> checkFlow(flow, nowNs));
-        secondChecks.drainDue(nowNs - congestionNs, flow -> checkFlow(flow, nowNs));
-        watchedFlows.drainDue(nowNs - congestionNs, flow -> {
+        secondChecks.drainDue(
+                deadlines.findStartNs(checkIntervalNs / 4) + checkIntervalNs / 4, flow -> checkFlow(flow, nowNs));
+        watchedFlows.drainDue(deadlines.findStartNs(checkIntervalNs) + checkIntervalNs, flow -> {
             FlowTask.of(flow).isWatched = false;
             if (isPending(flow)) {
-                markUnresponsiveRegion(flow, congestionNs, nowNs);
+                markUnresponsiveRegion(flow, nowNs);
                 checkFlow(flow, nowNs);
                 secondChecks.add(flow, nowNs);
                 watchFlow(flow, nowNs);
@@ -74,7 +78,7 @@ final class PendingFlows {
     }
 
     /** A delegated flow or a delete has no update, and thus no other deadline. An overloaded region still reports some flows. */
-    private void markUnresponsiveRegion(Flow flow, long congestionNs, long nowNs) {
+    private void markUnresponsiveRegion(Flow flow, long nowNs) {
         Child source = children.getSource(flow);
         FlowTask task = FlowTask.of(flow);
         // A region that has handed the flow up has nothing to report until this group's update ends.
@@ -82,7 +86,7 @@ final class PendingFlows {
                 && task.update == null
                 && (flow.isDeleteRequested() ? !flow.isRemoved() && !task.isIngressSilent : flow.isDelegated())
                 && !source.hasUnreachableDomain()
-                && nowNs - Math.max(source.getLastFlowStatusNs(), task.updateEndNs) > checkIntervalNs + congestionNs) {
+                && deadlines.getWaitNs(Math.max(source.getLastFlowStatusNs(), task.updateEndNs)) > checkIntervalNs) {
             trust.markSlow(source.number, nowNs);
         }
     }

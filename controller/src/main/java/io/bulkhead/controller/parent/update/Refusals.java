@@ -83,7 +83,7 @@ final class Refusals {
                 && flow.isRoutedHere();
         task.failingSinceNs = isFailing ? Math.min(task.failingSinceNs, nowNs) : Long.MAX_VALUE;
         if (isFailing
-                && nowNs - task.failingSinceNs - context.parent.deadlines().getCongestionNs()
+                && context.parent.deadlines().getWaitNs(task.failingSinceNs)
                         > MAX_PENDING_DEADLINE_COUNT * context.settings.deadlineNs()) {
             recordRefusal(
                     flow,

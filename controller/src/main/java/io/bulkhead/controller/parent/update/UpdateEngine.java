@@ -199,7 +199,7 @@ public final class UpdateEngine {
         damper.applyDeferredStatuses(nowNs);
         health.checkChildren(nowNs);
         reconciler.enforceDeletes();
-        pendingFlows.checkFlows(context.parent.deadlines().getCongestionNs(), nowNs);
+        pendingFlows.checkFlows(nowNs);
     }
 
     /** Takes every flow as far as it can go, and returns whether the next step has more to do. */

@@ -35,10 +35,10 @@ final class UpdateTimeouts {
 
     /** Ends the updates that have waited too long for a domain. */
     void expireUpdates(long nowNs) {
-        long congestionNs = context.parent.deadlines().getCongestionNs();
-        for (Update update : updates.findUpdates(candidate -> findLateDomain(candidate, congestionNs, nowNs) >= 0)) {
-            int domain = findLateDomain(update, congestionNs, nowNs);
-            if (nowNs - update.getRoundStartNs() - congestionNs > context.settings.deadlineNs()) {
+
+        for (Update update : updates.findUpdates(candidate -> findLateDomain(candidate, nowNs) >= 0)) {
+            int domain = findLateDomain(update, nowNs);
+            if (getRoundWaitNs(update) > context.settings.deadlineNs()) {
                 context.parent.trust().markSlow(domain, nowNs);
             } else if (tryExtendDeadline(update, domain)) {
                 continue;
@@ -110,12 +110,12 @@ final class UpdateTimeouts {
     }
 
     /** A transit domain has one deadline for all its rounds, so answering just before each timeout gains it nothing. */
-    private int findLateDomain(Update update, long congestionNs, long nowNs) {
-        long waitNs = nowNs - update.getRoundStartNs();
-        int penalty = updates.computePenalty(waitNs);
+    private int findLateDomain(Update update, long nowNs) {
+        int penalty = updates.computePenalty(nowNs - update.getRoundStartNs());
         if (penalty == 0) {
             return -1;
         }
+        long waitNs = getRoundWaitNs(update);
         if (update.getPhase() == Update.Phase.VERIFYING) {
             // Any domain may have lost the probe. The verifier's own timeout deals with those that were prompt so far.
             return waitNs > context.settings.deadlineNs()
@@ -129,9 +129,13 @@ final class UpdateTimeouts {
                             .orElse(-1);
         }
         return update.findOutstandingDomain(domain -> update.flow.hasEndpointIn(domain)
-                ? waitNs - congestionNs > context.settings.endpointTimeoutNs()
-                : waitNs - congestionNs > context.settings.deadlineNs()
+                ? waitNs > context.settings.endpointTimeoutNs()
+                : waitNs > context.settings.deadlineNs()
                         || (exceedsTotalLimit(update, domain, penalty) && hasTotalLimit(update, domain)));
+    }
+
+    private long getRoundWaitNs(Update update) {
+        return context.parent.deadlines().getWaitNs(update.getRoundStartNs());
     }
 
     private boolean exceedsTotalLimit(Update update, int domain, int roundPenalty) {
@@ -153,7 +157,7 @@ final class UpdateTimeouts {
                 : Math.min(
                         FailureHistory.getPenalty(update.flow, domain),
                         FailureHistory.DEADLINE_PENALTY - FailureHistory.LAST_RESORT_PENALTY);
-        return earlierPenalty + update.getPenalty(domain) + updates.computePenalty(delayNs, 0);
+        return earlierPenalty + update.getPenalty(domain) + updates.convertToPenalty(delayNs);
     }
 
     /** A refused flow gains nothing by giving up a domain that it needs, and a long negotiation would never finish. */
