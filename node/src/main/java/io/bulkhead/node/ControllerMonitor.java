@@ -57,6 +57,9 @@ record ControllerMonitor(
                     "bulkhead_replica_faulty_peers{group=\"" + config.group() + "\",fault=\"unreachable\"}",
                     status.replicaCount() - status.liveReplicaCount());
         }
+        if (config.isDomain()) {
+            samples.accept("bulkhead_openflow_authority_missing" + group, credentials.hasOpenFlowCertificate() ? 0 : 1);
+        }
         samples.accept("bulkhead_replica_term" + group, (double) status.term());
         samples.accept("bulkhead_replica_applied_index" + group, (double) status.appliedIndex());
         samples.accept("bulkhead_replica_uncommitted_writes" + group, (double) status.uncommittedWriteCount());
