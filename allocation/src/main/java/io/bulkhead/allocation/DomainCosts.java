@@ -10,6 +10,7 @@ import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.InvalidClaimException;
 import io.bulkhead.routing.Latency;
+import io.bulkhead.routing.PortContract;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -60,6 +61,19 @@ public final class DomainCosts {
             }
         }
         return portLatenciesUs[cell] == portLatenciesUs[to * portCount + from];
+    }
+
+    /** Returns these costs without transit through the ports that {@code contract} lacks, whose costs nothing bounds. */
+    public DomainCosts restrictTransit(PortContract contract) {
+        int[] latenciesUs = portLatenciesUs.clone();
+        for (int cell = 0; cell < latenciesUs.length; cell++) {
+            if (cell / portCount != cell % portCount && !contract.isCovered(cell / portCount, cell % portCount)) {
+                latenciesUs[cell] = Latency.UNREACHABLE;
+            }
+        }
+        return Arrays.equals(latenciesUs, portLatenciesUs)
+                ? this
+                : new DomainCosts(latenciesUs, accessLatenciesUs, accessRows, omitsDomains);
     }
 
     public boolean omitsDomains() {

@@ -95,6 +95,22 @@ final class ScriptedGatewayTest {
     }
 
     @Test
+    void archivesTheNewEntriesOfTheAuditLog() throws IOException {
+        setResponses(
+                "/v1/audit",
+                "{'entries': [{'sequence': 9}], 'next_cursor': '9', 'archived_sequence': 7}",
+                "{'entries': [{'sequence': 8}, {'sequence': 7}], 'next_cursor': '7', 'archived_sequence': 7}");
+        setResponses("/v1/audit/archive", "{}");
+        Path file = directory.resolve("audit.jsonl");
+
+        assertThat(runCommand("audit --archive " + file).exitCode()).isZero();
+        assertThat(runCommand("audit --archive " + file).exitCode()).isEqualTo(1);
+
+        assertThat(Files.readAllLines(file)).containsExactly("{\"sequence\":9}", "{\"sequence\":8}");
+        assertThat(requests).last().isEqualTo("PUT /v1/audit/archive {\"sequence\":9}");
+    }
+
+    @Test
     void releaseNamesTheEvidenceThatItPrints() {
         setResponses(
                 "/v1/domains", "{'domains': [{'id': 'west', 'revision': 7, 'evidence': [{'kind': 'false_costs'}]}]}");

@@ -5,6 +5,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
 
@@ -40,5 +41,9 @@ public record ApiToken(String name, String role, String sha256, long createdAtMs
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("the JDK does not support SHA-256", e);
         }
+    }
+
+    public ApiToken withExpiry(Instant time) {
+        return new ApiToken(name, role, sha256, createdAtMs, time.toEpochMilli());
     }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
  * @param parentGroup the group above: a region, or the top group, which also names itself here
  * @param parents the {@link Service#CHILDREN} address that it dials for each of its replicas; empty in the top group
  * @param sharesInterior in a domain: the gateways may drain its links and switches, assess their loss and trace flows
+ * @param publicMetrics other machines may read {@code /metrics}
  */
 public record ControllerConfig(
         String name,
@@ -21,7 +22,8 @@ public record ControllerConfig(
         Map<String, Address> replicas,
         String parentGroup,
         List<Address> parents,
-        boolean sharesInterior) {
+        boolean sharesInterior,
+        boolean publicMetrics) {
     public ControllerConfig {
         if (!replicas.containsKey(name)) {
             throw new IllegalArgumentException("replicas " + replicas.keySet() + " does not contain name " + name);

@@ -1,5 +1,6 @@
 package io.bulkhead.deployment;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bulkhead.deployment.inventory.InventoryNumbers;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.DomainInventory;
@@ -267,5 +268,13 @@ public record Deployment(Path root) {
             throw new IOException(root + " already holds a deployment");
         }
         return deployment;
+    }
+
+    /** Lets other machines read the metrics of every replica and gateway, from its next start. */
+    public void publishMetrics() throws IOException {
+        for (String name : readListenAddresses().keySet()) {
+            ProcessDirectory process = getProcess(name);
+            process.writeConfig(process.readConfig(ObjectNode.class).put("public_metrics", true));
+        }
     }
 }

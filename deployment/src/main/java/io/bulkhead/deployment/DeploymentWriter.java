@@ -72,7 +72,7 @@ final class DeploymentWriter {
             List<Address> parents = listReplicaAddresses(name, PARENT_GROUP, Service.GATEWAYS);
             processes.add(new PlannedProcess(
                     new Identity(Role.GATEWAY, PARENT_GROUP, name),
-                    new GatewayConfig(name, getListenAddress(name, Service.API), parents, Map.of(), tokens),
+                    new GatewayConfig(name, getListenAddress(name, Service.API), parents, Map.of(), tokens, false),
                     Stream.of(address.host(), Address.LOOPBACK, "localhost")
                             .distinct()
                             .toList(),
@@ -155,7 +155,14 @@ final class DeploymentWriter {
             services.forEach(service -> listen.put(service, getListenAddress(name, service)));
             Map<String, Address> replicas = getReplicaAddresses(name, group, Service.RAFT);
             ControllerConfig config = new ControllerConfig(
-                    name, group, listen, replicas, parent.group, parent.addressesByCaller.apply(name), sharesInterior);
+                    name,
+                    group,
+                    listen,
+                    replicas,
+                    parent.group,
+                    parent.addressesByCaller.apply(name),
+                    sharesInterior,
+                    false);
             processes.add(new PlannedProcess(new Identity(Role.CONTROLLER, group, name), config, List.of(), inventory));
         }
         String name = ProcessNames.getAdministratorName(group);

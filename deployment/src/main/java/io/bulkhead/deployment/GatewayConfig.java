@@ -11,16 +11,22 @@ import java.util.TreeMap;
  * @param listen the address of the HTTPS API
  * @param parents the {@link Service#GATEWAYS} address that it dials for each parent replica
  * @param domains the same for the replicas of each domain, by its ID; dialed only when a request needs the domain
+ * @param publicMetrics other machines may read {@code /metrics}
  */
 public record GatewayConfig(
-        String name, Address listen, List<Address> parents, Map<String, List<Address>> domains, List<ApiToken> tokens) {
+        String name,
+        Address listen,
+        List<Address> parents,
+        Map<String, List<Address>> domains,
+        List<ApiToken> tokens,
+        boolean publicMetrics) {
     GatewayConfig addDomains(Map<String, List<Address>> added) {
         Map<String, List<Address>> all = new TreeMap<>(domains);
         all.putAll(added);
-        return new GatewayConfig(name, listen, parents, all, tokens);
+        return new GatewayConfig(name, listen, parents, all, tokens, publicMetrics);
     }
 
     public GatewayConfig withTokens(List<ApiToken> newTokens) {
-        return new GatewayConfig(name, listen, parents, domains, newTokens);
+        return new GatewayConfig(name, listen, parents, domains, newTokens, publicMetrics);
     }
 }

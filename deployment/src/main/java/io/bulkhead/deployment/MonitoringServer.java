@@ -47,7 +47,8 @@ public final class MonitoringServer implements AutoCloseable {
     private @Nullable MetricsHandler metricsHandler;
 
     /** {@code registerMetrics} runs at the first scrape, so that a start does not load the metrics library and JMX. */
-    public MonitoringServer(Address address, Consumer<PrometheusRegistry> registerMetrics, Probes probes)
+    public MonitoringServer(
+            Address address, boolean publicMetrics, Consumer<PrometheusRegistry> registerMetrics, Probes probes)
             throws IOException {
         this.registerMetrics = registerMetrics;
         try {
@@ -55,7 +56,16 @@ public final class MonitoringServer implements AutoCloseable {
         } catch (IOException e) {
             throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }
-        server.createContext("/metrics", exchange -> getMetricsHandler().handle(exchange));
+        server.createContext("/metrics", exchange -> {
+            if (publicMetrics
+                    || MetricsAccess.isLocal(
+                            exchange.getRemoteAddress().getAddress(),
+                            exchange.getLocalAddress().getAddress())) {
+                getMetricsHandler().handle(exchange);
+            } else {
+                sendJson(exchange, 403, Map.of("detail", MetricsAccess.REFUSAL));
+            }
+        });
         server.createContext("/healthz", exchange -> sendProbe(exchange, "healthy", probes.isHealthy()));
         server.createContext("/readyz", exchange -> sendProbe(exchange, "ready", probes.isReady()));
         server.createContext("/status", exchange -> sendJson(exchange, 200, probes.getStatus()));

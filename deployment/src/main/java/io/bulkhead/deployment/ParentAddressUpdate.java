@@ -22,7 +22,8 @@ public record ParentAddressUpdate(Deployment deployment, DomainBoundary boundary
                         config.replicas(),
                         config.parentGroup(),
                         parents,
-                        config.sharesInterior()));
+                        config.sharesInterior(),
+                        config.publicMetrics()));
             }
         }
         return changed;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.transport.Address;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.URLConnection;
@@ -12,12 +13,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MonitoringServerTest implements MonitoringServer.Probes {
     @Test
     void answersBesideUnfinishedRequests() throws IOException {
         List<Socket> idleClients = new ArrayList<>();
-        try (MonitoringServer server = new MonitoringServer(new Address(Address.LOOPBACK, 0), registry -> {}, this)) {
+        try (MonitoringServer server =
+                new MonitoringServer(new Address(Address.LOOPBACK, 0), false, registry -> {}, this)) {
             for (int index = 0; index < 20; index++) {
                 idleClients.add(new Socket(Address.LOOPBACK, server.getPort()));
                 idleClients.get(index).getOutputStream().write('G');
@@ -33,6 +37,13 @@ class MonitoringServerTest implements MonitoringServer.Probes {
                 client.close();
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"127.0.0.1, true", "::1, true", "192.0.2.1, true", "192.0.2.2, false"})
+    void onlyTheServersMachineIsLocal(String client, boolean isLocal) throws IOException {
+        assertThat(MetricsAccess.isLocal(InetAddress.getByName(client), InetAddress.getByName("192.0.2.1")))
+                .isEqualTo(isLocal);
     }
 
     @Override

@@ -127,8 +127,8 @@ final class ApiServer extends VerticleBase {
         new AlarmResource(parent, sender, domains).bindOperations(api);
         new TokenResource(parent, sender, tokens, clock).bindOperations(api);
         new LimitResource(parent).bindOperations(api);
-        new AuditResource(parent).bindOperations(api);
-        new MonitoringResource(parent, events, credentials, registry).bindOperations(api);
+        new AuditResource(parent, sender).bindOperations(api);
+        new MonitoringResource(parent, events, credentials, registry, config.publicMetrics()).bindOperations(api);
         Router router = api.buildRouter();
         new ConsoleResource().addRoutes(router);
         return router;

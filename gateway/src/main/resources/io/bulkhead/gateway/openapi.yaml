@@ -494,6 +494,21 @@ paths:
         "204": {description: The token is not suspended.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/audit/archive:
+    put:
+      operationId: markAuditArchived
+      tags: [access]
+      x-role: admin
+      summary: Record that you have a copy of the audit log up to an entry, which clears the alarm `audit_log_unarchived`
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AuditArchive"}}}
+      responses:
+        "204": {description: It is recorded.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/audit:
     get:
       operationId: listAuditEntries
@@ -966,11 +981,18 @@ components:
       properties:
         tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
 
+    AuditArchive:
+      type: object
+      required: [sequence]
+      properties:
+        sequence: {type: integer, format: int64, minimum: 1}
+
     AuditPage:
       type: object
       required: [entries]
       properties:
         entries: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}
+        archived_sequence: {type: integer, format: int64, description: "The last entry that is recorded as archived, or 0."}
         next_cursor: {type: string, nullable: true}
 
     AuditEntry:

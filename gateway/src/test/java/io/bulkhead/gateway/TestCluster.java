@@ -106,7 +106,7 @@ final class TestCluster implements AutoCloseable {
         List<ApiToken> tokens =
                 List.of(new ApiToken("admin", ApiToken.ADMIN_ROLE, ApiToken.hashSecret(ADMIN_TOKEN), 0, 0));
         GatewayConfig config = new GatewayConfig(
-                name, new Address(Address.LOOPBACK, 0), parentAddresses, Map.copyOf(domainAddresses), tokens);
+                name, new Address(Address.LOOPBACK, 0), parentAddresses, Map.copyOf(domainAddresses), tokens, false);
         gateways.add(new Gateway(
                 config,
                 directory.resolve(name + "-revoked.pb"),

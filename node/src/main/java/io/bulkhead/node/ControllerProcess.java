@@ -90,7 +90,10 @@ public final class ControllerProcess extends ReplicaProcess {
 
             ControllerMonitor monitor = new ControllerMonitor(config, credentials, replica, loop, leadership);
             addResource(new MonitoringServer(
-                    config.getListenAddress(Service.MONITORING), registry -> registry.register(monitor), monitor));
+                    config.getListenAddress(Service.MONITORING),
+                    config.publicMetrics(),
+                    registry -> registry.register(monitor),
+                    monitor));
             LOG.info("Started {}, listening on {}", config.name(), config.listen());
         } catch (IOException | RuntimeException e) {
             close();

@@ -102,7 +102,10 @@ public final class ParentProcess extends ReplicaProcess {
 
         ParentMonitor monitor = new ParentMonitor(config, credentials, agreement, loop, replay, services);
         addResource(new MonitoringServer(
-                config.getListenAddress(Service.MONITORING), registry -> registry.register(monitor), monitor));
+                config.getListenAddress(Service.MONITORING),
+                config.publicMetrics(),
+                registry -> registry.register(monitor),
+                monitor));
         LOG.info("Started {}, listening on {}", config.name(), config.listen());
     }
 }

@@ -111,7 +111,14 @@ final class ControllerProcessTest {
                 ProcessDirectory directory = deployment.getProcess(name);
                 ControllerConfig config = directory.readConfig(ControllerConfig.class);
                 directory.writeConfig(new ControllerConfig(
-                        name, config.group(), config.listen(), config.replicas(), "parent", config.parents(), false));
+                        name,
+                        config.group(),
+                        config.listen(),
+                        config.replicas(),
+                        "parent",
+                        config.parents(),
+                        false,
+                        false));
                 processes.add(new ControllerProcess(directory, DomainFactory.STANDARD, RegionFactory.STANDARD));
                 transport.connect(
                         config.getListenAddress(Service.GATEWAYS),

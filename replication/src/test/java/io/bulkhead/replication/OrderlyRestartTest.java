@@ -1,14 +1,12 @@
 package io.bulkhead.replication;
 
+import static io.bulkhead.replication.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts while one replica of three is lost. */
 class OrderlyRestartTest extends GroupFixture {
@@ -93,10 +91,11 @@ class OrderlyRestartTest extends GroupFixture {
     }
 
     /** To the survivor this looks like {@link #peerThatMissedAWholeRunDoesNotVouchForAnOldDisk}, in which it must wait. */
-    @Test
-    @ExpectedToFail(withExceptions = ConditionTimeoutException.class)
-    void groupResumesAfterThePeerThatRecordedAStopHasCrashed() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void groupWaitsForThePeerThatRecordedAStopUntilItReturnsOrRecoveryIsForced(boolean isForced) throws Exception {
         group.startAll();
+        group.commitValues(5);
         TestReplica replica = group.get(0);
         group.setIsolated(group.get(2), true);
         replica.stop();
@@ -105,9 +104,16 @@ class OrderlyRestartTest extends GroupFixture {
 
         replica.start();
 
-        TestGroup.awaitCondition()
-                .atMost(Duration.ofSeconds(5))
-                .until(() -> replica.getStatus().isReady());
+        waitUntil(() -> group.get(2).getTerm() == null);
+        assertStaysLeaderless();
+        assertThat(replica.getStatus().role()).isEqualTo(ReplicaStatus.Role.RECOVERING);
+        if (isForced) {
+            new RecoveryMarkers(replica.getDirectory()).forceRecovery(false);
+        } else {
+            group.get(1).start();
+        }
+        waitUntil(() -> replica.getStatus().isReady());
+        assertThat(group.awaitTermAfter(0).getValues()).isEqualTo(group.getCommittedValues());
     }
 
     @Test

@@ -98,9 +98,11 @@ public final class Credentials implements AutoCloseable {
         return new IdentityTrustManager(this::getMaterial, sessions, isAllowed);
     }
 
-    /** Returns a BoringSSL context for mutual TLS with the clients that pass {@code isAllowed}. */
+    /** Returns a BoringSSL context for mutual TLS with the clients of a {@link MessageProtocol} that pass {@code isAllowed}. */
     public SslContext createServerContext(Predicate<Identity> isAllowed) throws SSLException {
-        return buildContext(SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE), isAllowed);
+        return buildContext(
+                ProtocolVersion.offer(SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE)),
+                isAllowed);
     }
 
     /** Returns whether the domain's own authority has certified this replica for its switches. */
@@ -122,8 +124,16 @@ public final class Credentials implements AutoCloseable {
 
     /** Returns a BoringSSL context for mutual TLS with the servers that pass {@code isAllowed}. */
     public SslContext createClientContext(Predicate<Identity> isAllowed) throws SSLException {
-        return buildContext(
-                SslContextBuilder.forClient().keyManager(keyManager).endpointIdentificationAlgorithm(null), isAllowed);
+        return buildContext(startClientContext(), isAllowed);
+    }
+
+    /** As {@link #createClientContext}, for a {@link MessageProtocol}. */
+    SslContext createMessageClientContext(Predicate<Identity> isAllowed) throws SSLException {
+        return buildContext(ProtocolVersion.offer(startClientContext()), isAllowed);
+    }
+
+    private SslContextBuilder startClientContext() {
+        return SslContextBuilder.forClient().keyManager(keyManager).endpointIdentificationAlgorithm(null);
     }
 
     /**

@@ -154,6 +154,10 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLPeerUnverifiedException {
         if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
             Identity identity = Identity.fromPeer(tls.getHandler().engine().getSession());
+            if (!ProtocolVersion.NAME.equals(tls.getHandler().applicationProtocol())) {
+                close(identity.name() + " runs another release, which lacks protocol " + ProtocolVersion.NAME);
+                return;
+            }
             if (rateLimiter != null) {
                 acceptRenewal(identity, rateLimiter);
                 return;

@@ -70,7 +70,7 @@ public final class Transport implements AutoCloseable {
     /** Returns at once, and connects again whenever the connection fails. */
     public <I extends Message, O extends MessageLite> MessageClient connect(
             Address address, MessageProtocol<I, O> protocol) throws IOException {
-        SslContext context = credentials.createClientContext(protocol.isAllowed());
+        SslContext context = credentials.createMessageClientContext(protocol.isAllowed());
         return new MessageClient(
                 group.next(),
                 channel -> addChannel(channel, opened -> context.newHandler(opened.alloc())),

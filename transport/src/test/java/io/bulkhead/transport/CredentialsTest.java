@@ -13,6 +13,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,6 +24,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,18 @@ final class CredentialsTest {
         network.connect(CHILD);
 
         await().during(SEVERAL_RETRIES).until(() -> network.server.peers.equals(List.of(CHILD)));
+    }
+
+    /** Releases before 0.5.0 named no protocol in the handshake. */
+    @Test
+    void serverRejectsAPeerOfAnotherRelease() throws IOException {
+        SSLContext context = network.issueCredentials(CHILD).createJdkContext(peer -> true);
+        try (Socket socket = context.getSocketFactory().createSocket(Address.LOOPBACK, network.serverPort)) {
+            socket.setSoTimeout(60_000);
+
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+        assertThat(network.server.peers).isEmpty();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.bulkhead.cli.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.client.BulkheadClient;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,25 @@ public final class AuditCommand extends ApiCommand {
     @Option(names = "--before", paramLabel = "SEQUENCE", description = "Only entries older than this one.")
     private @Nullable String cursor;
 
+    @Option(
+            names = "--archive",
+            paramLabel = "FILE",
+            description = "Write all entries since the last archive to a new file of JSON Lines, and record that.")
+    private @Nullable Path archiveFile;
+
     @Override
     protected int execute(BulkheadClient client) throws IOException {
+        if (archiveFile != null) {
+            if (actor != null || action != null || subject != null || cursor != null) {
+                throw new IllegalArgumentException(
+                        "--archive takes no filter, since it records all entries as archived");
+            }
+            long entryCount = new AuditArchiver(client).archiveEntries(archiveFile);
+            printResult(
+                    Map.of("archived_count", entryCount),
+                    () -> printLine("Archived " + entryCount + " entries to " + archiveFile));
+            return 0;
+        }
         Map<String, String> parameters = new HashMap<>(Map.of("limit", Integer.toString(limit)));
         addParameter(parameters, "actor", actor);
         addParameter(parameters, "action", action);

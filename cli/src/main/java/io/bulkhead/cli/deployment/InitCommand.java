@@ -5,7 +5,6 @@ import io.bulkhead.deployment.DomainBoundary;
 import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.deployment.JsonFiles;
-import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.Network;
@@ -52,6 +51,9 @@ public final class InitCommand implements Callable<Integer> {
             description = "Deploy only the external domain of this boundary file, and request its certificates.")
     private @Nullable Path boundaryFile;
 
+    @Option(names = "--public-metrics", description = "Let other machines read /metrics, which needs no token.")
+    private boolean publishesMetrics;
+
     @Mixin
     private PlacementOptions placement;
 
@@ -61,25 +63,29 @@ public final class InitCommand implements Callable<Integer> {
         HostList hosts = placement.readHosts(network);
         Set<String> externalDomains = placement.getExternalDomains(network);
         Inventories split = splitNetwork(network);
+        PrintWriter output = spec.commandLine().getOut();
         Deployment deployment;
         if (boundaryFile == null) {
             List<DomainInventory> ownDomains = split.domains().stream()
                     .filter(domain -> !externalDomains.contains(domain.getId()))
                     .toList();
+            placement.checkSharedHosts(network, group -> !externalDomains.contains(group), output);
             deployment = Deployment.create(
                     directory, Hierarchy.fromNetwork(network), split.parent(), ownDomains, gatewayCount, hosts);
         } else {
             DomainBoundary boundary = JsonFiles.read(boundaryFile, DomainBoundary.class);
+            placement.checkSharedHosts(network, boundary.domain()::equals, output);
             deployment = Deployment.createExternal(directory, boundary, split.domains(), hosts);
         }
         deployment.writeNetwork(network);
+        if (publishesMetrics) {
+            deployment.publishMetrics();
+        }
 
-        PrintWriter output = spec.commandLine().getOut();
         deployment
                 .readListenAddresses()
                 .forEach((name, addresses) ->
                         output.printf("%-32s %s%n", name, addresses.get(0).host()));
-        warnOfSharedHosts(deployment, output);
         output.println("Wrote " + directory + ". Copy each process's directory to its host.");
         externalDomains.forEach(domain ->
                 output.println("Send " + deployment.getBoundaryFile(domain) + " to the operator of " + domain + "."));
@@ -87,19 +93,6 @@ public final class InitCommand implements Callable<Integer> {
             output.println("First have the parent's operator sign the files in " + directory.resolve("requests") + ".");
         }
         return 0;
-    }
-
-    private static void warnOfSharedHosts(Deployment deployment, PrintWriter output) throws IOException {
-        List<String> replicas = ProcessNames.getReplicaNames(Network.PARENT_GROUP);
-        List<String> hosts = deployment.readListenAddresses().entrySet().stream()
-                .filter(process -> replicas.contains(process.getKey()))
-                .map(process -> process.getValue().get(0).host())
-                .distinct()
-                .toList();
-        if (hosts.size() > 1 && hosts.size() < replicas.size()) {
-            output.println("Warning: the parent's " + replicas.size() + " replicas share " + hosts.size()
-                    + " hosts. The parent stops if a host with two of them fails.");
-        }
     }
 
     static Inventories splitNetwork(Network network) {

@@ -72,6 +72,7 @@ final class NetworkApplyCommand implements Callable<Integer> {
                     .forEach(domain -> output.println(
                             "Warning: " + domain + " did not answer, so its network and its drains were not checked."));
             printMissingContracts(update, deployment, output);
+            placement.checkSharedHosts(network, update.getNewDomainIds()::contains, output);
             update.check();
             if (isConfirmed) {
                 update.apply(hosts);
@@ -94,7 +95,8 @@ final class NetworkApplyCommand implements Callable<Integer> {
 
     static void printMissingContracts(NetworkUpdate update, Deployment deployment, PrintWriter output) {
         for (String domain : update.listDomainsWithoutContract()) {
-            output.println("Warning: " + domain + " has ports without a contract. Save its latest as "
+            output.println("Warning: " + domain
+                    + " has ports without a contract, which get no new transit. Save its latest as "
                     + deployment.getContractFile(domain) + ", and repeat this command.");
         }
     }

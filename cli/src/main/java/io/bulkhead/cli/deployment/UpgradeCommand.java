@@ -1,10 +1,14 @@
 package io.bulkhead.cli.deployment;
 
 import com.google.common.collect.Iterables;
+import io.bulkhead.deployment.ApiToken;
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.DomainBoundary;
+import io.bulkhead.deployment.GatewayConfig;
 import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.OpenFlowAuthority;
+import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.deployment.administration.NetworkUpdate;
 import io.bulkhead.deployment.inventory.InventoryChange;
 import io.bulkhead.model.DomainInventory;
@@ -14,6 +18,9 @@ import io.bulkhead.model.network.NetworkFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,7 +35,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "upgrade",
         description =
-                "Adds the reservable rates, contracts and OpenFlow authorities that a deployment of an earlier release lacks. Its controllers must be running.")
+                "Adds the reservable rates, contracts, OpenFlow authorities and token lifetimes that a deployment of an earlier release lacks. Its controllers must be running.")
 public final class UpgradeCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -58,7 +65,24 @@ public final class UpgradeCommand implements Callable<Integer> {
                 output.println(authority.describeInstallation());
             }
         }
+        limitTokenLifetimes(deployment, output);
         return 0;
+    }
+
+    private static void limitTokenLifetimes(Deployment deployment, PrintWriter output) throws IOException {
+        Instant expiryTime = Instant.now().plus(ApiToken.DEFAULT_LIFETIME).truncatedTo(ChronoUnit.SECONDS);
+        for (String name : Iterables.filter(deployment.listProcessNames(), ProcessNames::isGateway)) {
+            ProcessDirectory gateway = deployment.getProcess(name);
+            GatewayConfig config = gateway.readConfig(GatewayConfig.class);
+            List<ApiToken> tokens = config.tokens().stream()
+                    .map(token -> token.expiresAtMs() == 0 ? token.withExpiry(expiryTime) : token)
+                    .toList();
+            if (!tokens.equals(config.tokens())) {
+                gateway.writeConfig(config.withTokens(tokens));
+                output.println("The tokens in " + name + "/config.json now expire at " + expiryTime
+                        + ". Copy it, and restart that gateway.");
+            }
+        }
     }
 
     private void upgradeInventories(Deployment deployment, PrintWriter output) throws IOException {

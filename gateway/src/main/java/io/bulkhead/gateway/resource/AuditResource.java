@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
+import io.bulkhead.gateway.http.ChangeSender;
 import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.FlowSpec;
@@ -38,17 +39,29 @@ public final class AuditResource {
             @Nullable Long revision,
             @Nullable FlowSpec spec) {}
 
-    private record Page(List<Entry> entries, @Nullable String nextCursor) {}
+    private record Page(List<Entry> entries, @Nullable String nextCursor, long archivedSequence) {}
 
     private final ParentLink parent;
+    private final ChangeSender sender;
     private final SharedUsage searches = new SharedUsage();
 
-    public AuditResource(ParentLink parent) {
+    public AuditResource(ParentLink parent, ChangeSender sender) {
+        this.sender = sender;
         this.parent = parent;
     }
 
     public void bindOperations(ApiRouter router) {
         router.bindOperation("listAuditEntries", this::listEntries);
+        router.bindOperation("markAuditArchived", this::markArchived);
+    }
+
+    private Future<?> markArchived(ApiRequest request) {
+        long sequence = request.parseObject("sequence").getLong("sequence", 1, Long.MAX_VALUE);
+        return sender.sendChange(
+                        request,
+                        GatewayMessage.newBuilder().setArchiveAudit(sequence),
+                        ChangeSender.createAuditItem("audit.archive", "", "up to " + sequence))
+                .compose(unused -> request.getResponse().setStatusCode(204).end());
     }
 
     private Future<?> listEntries(ApiRequest request) {
@@ -83,10 +96,14 @@ public final class AuditResource {
             return parent.sendRequest(GatewayMessage.newBuilder()
                             .setReadAudit(ReadAudit.newBuilder().setBeforeSequence(cursor)))
                     .compose(reply -> reply.getAuditPage().getEntriesCount() == 0
-                            ? request.sendLargeJson(() -> new Page(entries, null))
+                            ? request.sendLargeJson(() ->
+                                    new Page(entries, null, reply.getAuditPage().getArchivedSequence()))
                             : request.runOnWorker(() -> scanPage(reply.getAuditPage()))
                                     .compose(isFull -> isFull
-                                            ? request.sendLargeJson(() -> new Page(entries, Long.toString(cursor)))
+                                            ? request.sendLargeJson(() -> new Page(
+                                                    entries,
+                                                    Long.toString(cursor),
+                                                    reply.getAuditPage().getArchivedSequence()))
                                             : readNextPage()));
         }
 

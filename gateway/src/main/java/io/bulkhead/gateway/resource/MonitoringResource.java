@@ -1,5 +1,6 @@
 package io.bulkhead.gateway.resource;
 
+import io.bulkhead.deployment.MetricsAccess;
 import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.ProblemException;
@@ -10,6 +11,7 @@ import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.transport.Credentials;
+import io.netty.util.NetUtil;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -19,7 +21,10 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.SocketAddress;
 import java.io.ByteArrayOutputStream;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -33,11 +38,17 @@ public final class MonitoringResource {
 
     private final ParentLink parent;
     private final PrometheusRegistry registry;
+    private final boolean publicMetrics;
     private @Nullable Future<Void> mirrorCheck;
     private boolean isMirrorCurrent;
 
     public MonitoringResource(
-            ParentLink parent, EventStreams events, Credentials credentials, PrometheusRegistry registry) {
+            ParentLink parent,
+            EventStreams events,
+            Credentials credentials,
+            PrometheusRegistry registry,
+            boolean publicMetrics) {
+        this.publicMetrics = publicMetrics;
         this.parent = parent;
         this.registry = registry;
         JvmMemoryMetrics.builder().register(registry);
@@ -104,6 +115,12 @@ public final class MonitoringResource {
     }
 
     private Future<?> getMetrics(ApiRequest request) {
+        HttpConnection connection = request.getConnection();
+        if (!publicMetrics
+                && !MetricsAccess.isLocal(
+                        toAddress(connection.remoteAddress()), toAddress(connection.localAddress()))) {
+            throw new ProblemException(403, MetricsAccess.REFUSAL);
+        }
         return checkMirror()
                 .timeout(SCRAPE_CHECK_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                 .transform(check -> {
@@ -120,6 +137,10 @@ public final class MonitoringResource {
                     return Buffer.buffer(output.toByteArray());
                 })
                 .compose(text -> request.sendBody(200, PrometheusTextFormatWriter.CONTENT_TYPE, text));
+    }
+
+    private static InetAddress toAddress(SocketAddress address) {
+        return NetUtil.createInetAddressFromIpAddressString(address.hostAddress());
     }
 
     private void addGauge(String name, String help, DoubleSupplier value) {

@@ -107,12 +107,13 @@ public record LabDirectory(Path root) {
     private void createDeployment(Network network, LayoutPlanner planner) throws IOException {
         Inventories inventories = Inventories.split(network, new SecureRandom());
         Deployment.create(
-                root,
-                Hierarchy.fromNetwork(network),
-                inventories.parent(),
-                inventories.domains(),
-                Deployment.DEFAULT_GATEWAY_COUNT,
-                planner);
+                        root,
+                        Hierarchy.fromNetwork(network),
+                        inventories.parent(),
+                        inventories.domains(),
+                        Deployment.DEFAULT_GATEWAY_COUNT,
+                        planner)
+                .publishMetrics();
     }
 
     private void createLabFiles(Network network, Layout layout, HostLayout switchHosts) throws IOException {

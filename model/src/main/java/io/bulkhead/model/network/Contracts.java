@@ -75,9 +75,13 @@ public final class Contracts {
                 .filter(child -> inventory.getBoundaryLinksList().stream()
                         .filter(link ->
                                 link.getDomainA() == child.getNumber() || link.getDomainB() == child.getNumber())
-                        .anyMatch(link -> findCell(child.getContract(), link.getId(), link.getId()) < 0))
+                        .anyMatch(link -> !hasPort(child.getContract(), link.getId())))
                 .map(DomainEntry::getId)
                 .toList();
+    }
+
+    public static boolean hasPort(Contract contract, String linkId) {
+        return findCell(contract, linkId, linkId) >= 0;
     }
 
     private static int findCell(Contract contract, String entryLinkId, String exitLinkId) {

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.access;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.protocol.Alarm;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Makes each gateway request take effect once and be audited, and answers those that are not about routing. */
 public final class AccessServices {
@@ -88,9 +88,8 @@ public final class AccessServices {
 
     /** Audits the restore that this term follows, if any, and returns the term of the latest one. */
     private long recordRestore(StoreContents contents, Consumer<Write> writer) {
-        ByteString stored = AccessTable.RESTORE_TERM.getEntries(contents).getOrDefault(0, ByteString.EMPTY);
         long storedTerm = AccessTable.RESTORE_TERM
-                .parseValue(UInt64Value.parser(), stored)
+                .readSingleValue(UInt64Value.parser(), contents)
                 .getValue();
         long term = environment.getLog().getTerm();
         if (term - storedTerm < LeaderLog.RESTORE_TERM_INCREMENT) {
@@ -155,7 +154,8 @@ public final class AccessServices {
 
     /** Returns the conditions of this class's own tables that should have an alarm. */
     public List<Alarm> listConditions() {
-        return replies.listConditions();
+        return Stream.concat(replies.listConditions().stream(), auditLog.listConditions().stream())
+                .toList();
     }
 
     public TokenSet getTokenSet() {
@@ -205,6 +205,7 @@ public final class AccessServices {
                 auditLog.appendFailure(request.getAccessFailure());
                 reply.setOutcome(Outcome.getDefaultInstance());
             }
+            case ARCHIVE_AUDIT -> reply.setOutcome(auditLog.markArchived(request.getArchiveAudit()));
             case READ_AUDIT ->
                 reply.setAuditPage(auditLog.readPage(request.getReadAudit().getBeforeSequence()));
             case GET_ALARMS -> {

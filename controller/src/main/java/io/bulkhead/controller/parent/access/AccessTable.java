@@ -24,7 +24,9 @@ enum AccessTable {
     /** FlowHistoryChanges, in the order of their keys. */
     HISTORY_CHANGES(23),
     /** The GatewayRegistry, under key 0. */
-    GATEWAYS(24);
+    GATEWAYS(24),
+    /** The sequence up to which an operator has archived the audit log, under key 0. */
+    ARCHIVED_SEQUENCE(25);
 
     /** An estimate of the memory that an entry takes beside its value, for size limits. */
     static final int ENTRY_OVERHEAD_BYTES = 64;
@@ -46,6 +48,11 @@ enum AccessTable {
     /** A replica retains the value of each write, and a message of unknown fields is far smaller than the decoded one. */
     Write createEncodedWrite(long key, ByteString value) {
         return createWrite(key, parseValue(Empty.parser(), value));
+    }
+
+    /** Returns the value under key 0, or the default instance. */
+    <M> M readSingleValue(Parser<M> parser, StoreContents contents) {
+        return parseValue(parser, getEntries(contents).getOrDefault(0, ByteString.EMPTY));
     }
 
     <M> M parseValue(Parser<M> parser, ByteString bytes) {

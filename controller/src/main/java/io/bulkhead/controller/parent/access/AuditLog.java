@@ -1,14 +1,18 @@
 package io.bulkhead.controller.parent.access;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt64Value;
+import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.AuditPage;
 import io.bulkhead.protocol.AuditRecord;
+import io.bulkhead.protocol.Outcome;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -22,12 +26,52 @@ final class AuditLog {
 
     private final Partition changes;
     private final Partition failures;
+    private final Consumer<Write> writer;
     private long nextSequence;
+    private long archivedSequence;
+
+    /** Of the changes after {@link #archivedSequence}, including those that were evicted in this generation. */
+    private long unarchivedByteCount;
 
     AuditLog(StoreContents contents, Consumer<Write> writer, long maxChangeBytes) {
         changes = new Partition(AccessTable.AUDIT_CHANGES, maxChangeBytes, contents, writer);
         failures = new Partition(AccessTable.AUDIT_FAILURES, MAX_FAILURE_BYTES, contents, writer);
         nextSequence = Math.max(changes.computeNextSequence(), failures.computeNextSequence());
+        this.writer = writer;
+        archivedSequence = AccessTable.ARCHIVED_SEQUENCE
+                .readSingleValue(UInt64Value.parser(), contents)
+                .getValue();
+        unarchivedByteCount = changes.countBytesAfter(archivedSequence);
+    }
+
+    /** Records that an operator has a copy of the entries up to {@code sequence}. */
+    Outcome markArchived(long sequence) {
+        if (sequence >= nextSequence) {
+            return Outcome.newBuilder()
+                    .setCode(Outcome.Code.INVALID)
+                    .setField("sequence")
+                    .setValue(Long.toString(sequence))
+                    .setDetail("is beyond the end of the audit log")
+                    .build();
+        }
+        archivedSequence = Math.max(archivedSequence, sequence);
+        unarchivedByteCount = changes.countBytesAfter(archivedSequence);
+        writer.accept(AccessTable.ARCHIVED_SEQUENCE.createWrite(0, UInt64Value.of(archivedSequence)));
+        return Outcome.getDefaultInstance();
+    }
+
+    /** Returns an alarm's condition once half of the log is in no archive. */
+    List<Alarm> listConditions() {
+        if (unarchivedByteCount < changes.maxBytes / 2) {
+            return List.of();
+        }
+        return List.of(Alarm.newBuilder()
+                .setKind("audit_log_unarchived")
+                .setSubject("parent")
+                .setDetail(
+                        "over half of the audit log's " + (changes.maxBytes >> 20)
+                                + " MiB is in no archive, and a full log drops its oldest entries; run 'bulkhead audit --archive FILE'")
+                .build());
     }
 
     /** Gives no later record a sequence below {@code minSequence}. */
@@ -36,6 +80,8 @@ final class AuditLog {
     }
 
     void appendChange(AuditRecord record) {
+        unarchivedByteCount +=
+                record.getItemsCount() == 0 ? 0 : record.getSerializedSize() + AccessTable.ENTRY_OVERHEAD_BYTES;
         appendRecord(changes, record);
     }
 
@@ -44,7 +90,7 @@ final class AuditLog {
     }
 
     AuditPage readPage(long beforeSequence) {
-        AuditPage.Builder page = AuditPage.newBuilder();
+        AuditPage.Builder page = AuditPage.newBuilder().setArchivedSequence(archivedSequence);
         long cursor = beforeSequence;
         for (int byteCount = 0; byteCount < PAGE_BYTES; ) {
             long changeSequence = changes.findSequenceBefore(cursor);
@@ -97,6 +143,14 @@ final class AuditLog {
                     : last
                             + table.parseValue(AuditRecord.parser(), records.get(last))
                                     .getItemsCount();
+        }
+
+        long countBytesAfter(long sequence) {
+            return sequences
+                    .longStream()
+                    .filter(key -> key > sequence)
+                    .map(key -> getSize(records.get(key)))
+                    .sum();
         }
 
         /** Returns 0 if there is none. */

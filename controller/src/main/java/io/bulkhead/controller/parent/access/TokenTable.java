@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.access;
 
-import com.google.protobuf.ByteString;
 import io.bulkhead.protocol.GatewayRegistry;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.RegisterGateway;
@@ -33,9 +32,7 @@ final class TokenTable {
             TokenRecord token = AccessTable.TOKENS.parseValue(TokenRecord.parser(), bytes);
             entriesByName.put(token.getName(), new Entry(key, token));
         });
-        registry = AccessTable.GATEWAYS.parseValue(
-                GatewayRegistry.parser(),
-                AccessTable.GATEWAYS.getEntries(contents).getOrDefault(0, ByteString.EMPTY));
+        registry = AccessTable.GATEWAYS.readSingleValue(GatewayRegistry.parser(), contents);
     }
 
     /** Adds a token under a new name, or revokes one. A revocation is final. */

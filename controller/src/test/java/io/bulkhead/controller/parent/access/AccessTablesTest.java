@@ -170,6 +170,28 @@ class AccessTablesTest {
     }
 
     @Test
+    void auditLogRaisesAnAlarmBeforeItDropsAnUnarchivedEntry() {
+        AuditRecord change = AuditRecord.newBuilder()
+                .addItems(AuditItem.newBuilder().setDetail(LONG_TEXT))
+                .build();
+        AuditLog first = new AuditLog(store, this::applyWrite, 1 << 20);
+        long count = 0;
+        for (; first.listConditions().isEmpty(); count++) {
+            first.appendChange(change);
+        }
+        assertThat(AccessTable.AUDIT_CHANGES.getEntries(store)).hasSize((int) count);
+
+        AuditLog second = new AuditLog(store, this::applyWrite, 1 << 20);
+        assertThat(second.markArchived(count + 1).getCode()).isEqualTo(Outcome.Code.INVALID);
+        assertThat(second.listConditions()).hasSize(1);
+        second.markArchived(count);
+
+        assertThat(second.listConditions()).isEmpty();
+        assertThat(new AuditLog(store, this::applyWrite, 1 << 20).listConditions())
+                .isEmpty();
+    }
+
+    @Test
     void failedLoginsEvictNoChangeFromAuditLog() {
         AuditItem item = AuditItem.newBuilder().setDetail(LONG_TEXT).build();
         AuditRecord change =
