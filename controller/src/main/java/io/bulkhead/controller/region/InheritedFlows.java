@@ -67,6 +67,9 @@ final class InheritedFlows implements RouteTable.Listener {
     /** By assigned key: those of the present session that {@link #mustDeferKeyChange}. */
     private final Map<Long, FlowAssignment> deferredAssignments = new LinkedHashMap<>();
 
+    /** For the same keys. One that took effect would create a second flow, which would displace the assigned one. */
+    private final List<Ingress> deferredIngresses = new ArrayList<>();
+
     private final Set<Long> deferredRemovals = new LinkedHashSet<>();
 
     private List<Flow> changedFlows = new ArrayList<>();
@@ -189,6 +192,10 @@ final class InheritedFlows implements RouteTable.Listener {
     }
 
     void receiveIngress(Ingress ingress) {
+        if (deferredAssignments.containsKey(ingress.getFlowKey())) {
+            deferredIngresses.add(ingress);
+            return;
+        }
         Flow flow = findOrCreateFlow(ingress, false);
         if (flow == null || flow.isDeleteRequested()) {
             return;
@@ -272,9 +279,12 @@ final class InheritedFlows implements RouteTable.Listener {
     private void retryDeferredCommands() {
         List<FlowAssignment> assignments = List.copyOf(deferredAssignments.values());
         List<Long> removals = List.copyOf(deferredRemovals);
+        List<Ingress> ingresses = List.copyOf(deferredIngresses);
         deferredAssignments.clear();
+        deferredIngresses.clear();
         deferredRemovals.clear();
         assignments.forEach(this::assignFlow);
+        ingresses.forEach(this::receiveIngress);
         removals.forEach(this::removeFlow);
     }
 
@@ -482,6 +492,7 @@ final class InheritedFlows implements RouteTable.Listener {
     /** The next Hello shows the parent that these never arrived. */
     void dropPendingOffers() {
         deferredRemovals.clear();
+        deferredIngresses.clear();
         deferredAssignments.clear();
         for (Child child : context.children().getAll()) {
             for (Flow flow : child.ingressFlows) {
