@@ -6,6 +6,7 @@ import io.bulkhead.cli.api.ContingencyCommand;
 import io.bulkhead.cli.api.DomainCommand;
 import io.bulkhead.cli.api.DrainCommand;
 import io.bulkhead.cli.api.FlowCommand;
+import io.bulkhead.cli.api.OrphanCommand;
 import io.bulkhead.cli.api.StatusCommand;
 import io.bulkhead.cli.api.TokenCommand;
 import io.bulkhead.cli.api.WhatIfCommand;
@@ -49,6 +50,7 @@ public final class Main {
             WhatIfCommand.class,
             ContingencyCommand.class,
             AlarmCommand.class,
+            OrphanCommand.class,
             TokenCommand.class,
             AuditCommand.class,
             TestCommand.class,

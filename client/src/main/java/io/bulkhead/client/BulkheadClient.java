@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import okhttp3.MediaType;
@@ -27,6 +29,8 @@ public final class BulkheadClient implements AutoCloseable {
     public static final int MAX_BATCH_SIZE = 5_000;
     public static final int MAX_PAGE_SIZE = 10_000;
 
+    private static final int MAX_DISCARD_COUNT = 1_000;
+
     /** The longest {@code wait} that a gateway accepts. */
     private static final Duration MAX_WAIT = Duration.ofSeconds(60);
 
@@ -37,6 +41,9 @@ public final class BulkheadClient implements AutoCloseable {
     private record BatchResponse(List<ChangeResult> results) {}
 
     private record Export(List<FlowSpec> flows) {}
+
+    private record OrphanPage(
+            List<Orphan> orphans, @Nullable String nextCursor, List<String> unreadDomains) {}
 
     private final Gateways gateways;
 
@@ -139,6 +146,33 @@ public final class BulkheadClient implements AutoCloseable {
     /** Follows the events after {@code afterSequence}. From 0, the latest event of every flow comes first. */
     public EventStream openEventStream(long afterSequence, FlowEventListener listener) {
         return new EventStream(gateways, afterSequence, listener);
+    }
+
+    /** Returns the entries that switches have and the parent has lost. A put of an orphan's match keeps it. */
+    public OrphanList listOrphans() throws IOException {
+        List<Orphan> orphans = new ArrayList<>();
+        Set<String> unreadDomains = new TreeSet<>();
+        for (String cursor = ""; cursor != null; ) {
+            OrphanPage page =
+                    ApiJson.MAPPER.readValue(getBody("/v1/orphans", Map.of("cursor", cursor)), OrphanPage.class);
+            orphans.addAll(page.orphans());
+            unreadDomains.addAll(page.unreadDomains());
+            cursor = page.nextCursor();
+        }
+        return new OrphanList(orphans, List.copyOf(unreadDomains));
+    }
+
+    /** Returns once the discards are durable. An orphan stays in {@link #listOrphans} until its switch confirms. */
+    public DiscardResult discardOrphans(List<String> ids) throws IOException {
+        DiscardResult total = new DiscardResult(new ArrayList<>(), new ArrayList<>());
+        for (int start = 0; start < ids.size(); start += MAX_DISCARD_COUNT) {
+            List<String> part = ids.subList(start, Math.min(ids.size(), start + MAX_DISCARD_COUNT));
+            DiscardResult result = ApiJson.MAPPER.readValue(
+                    sendChange("POST", "/v1/orphans:discard", Map.of("ids", part)), DiscardResult.class);
+            total.discarded().addAll(result.discarded());
+            total.notFound().addAll(result.notFound());
+        }
+        return total;
     }
 
     public Status getStatus() throws IOException {

@@ -265,6 +265,41 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Reoptimization"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/orphans:
+    get:
+      operationId: listOrphans
+      tags: [operations]
+      x-role: viewer
+      summary: List the entries that switches have and the parent has lost, in order of their matches
+      description: An orphan forwards until its paths fail, a put names its match, or it is discarded.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - $ref: "#/components/parameters/Cursor"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OrphanPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/orphans:discard:
+    post:
+      operationId: discardOrphans
+      tags: [operations]
+      x-role: operator
+      x-max-body-bytes: 524288
+      summary: Remove orphans from their switches
+      description: One with a `stored_flow_id` is replaced by that flow's request instead, without loss.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DiscardRequest"}}}
+      responses:
+        "202":
+          description: The discards are durable. Each orphan stays listed until its switch confirms.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DiscardResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/what-if/flows/{id}:
     post:
       operationId: tryFlow
@@ -668,7 +703,7 @@ components:
       nullable: true
       description: >-
         Null unless the flow is refused; otherwise `no_path`, `latency_bound`, `no_capacity`, `no_diverse_path`,
-        `domain_unavailable`, `search_limit` or `pinned`.
+        `domain_unavailable`, `search_limit`, `pinned` or `orphan`.
 
     FlowHealth:
       type: string
@@ -1074,6 +1109,52 @@ components:
         unchanged_count: {type: integer, description: Flows for which the search found nothing better.}
         skipped_count: {type: integer, description: "Flows that were pinned, refused or being changed."}
         term: {type: integer, format: int64, description: The generation of the parent.}
+
+    OrphanPage:
+      type: object
+      required: [orphans, unread_domains]
+      properties:
+        orphans: {type: array, items: {$ref: "#/components/schemas/Orphan"}}
+        next_cursor: {type: string, nullable: true}
+        unread_domains:
+          type: array
+          items: {type: string}
+          description: The domains and regions with switches that may have further orphans.
+
+    Orphan:
+      type: object
+      required: [id, state, domain, source, destination_ip, protocol, port, reverse, bandwidth_kbps, path_count]
+      properties:
+        id: {type: string, description: Names the match and the entry's version.}
+        state: {type: string, enum: [forwarding, discarding]}
+        domain: {type: string, description: The domain or region of `source`.}
+        source: {type: string}
+        destination: {type: string, nullable: true, description: Null if no endpoint has `destination_ip`.}
+        destination_ip: {type: string}
+        protocol: {type: string, enum: [udp, tcp]}
+        port: {type: integer}
+        reverse: {type: boolean, description: "It carries a bidirectional flow's replies, whose source port is `port`."}
+        bandwidth_kbps: {type: integer}
+        path_count: {type: integer}
+        stored_flow_id: {type: string, nullable: true, description: The flow with this match and an earlier request.}
+        spec:
+          allOf: [{$ref: "#/components/schemas/FlowSpec"}]
+          nullable: true
+          description: The lost request, by the word of a domain that still has it.
+
+    DiscardRequest:
+      type: object
+      required: [ids]
+      additionalProperties: false
+      properties:
+        ids: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
+
+    DiscardResult:
+      type: object
+      required: [discarded, not_found]
+      properties:
+        discarded: {type: array, items: {type: string}}
+        not_found: {type: array, items: {type: string}, description: "They have ended, or have another version now."}
 
     Placement:
       type: object

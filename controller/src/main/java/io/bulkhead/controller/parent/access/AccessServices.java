@@ -251,10 +251,19 @@ public final class AccessServices {
                 record.addItems(
                         request.hasSubmit()
                                 ? describeChange(request.getSubmit().getChanges(index), outcome.getRevision())
-                                : caller.getAuditItem());
+                                : describeRequest(request, index));
             }
         }
         return record.build();
+    }
+
+    private static AuditItem describeRequest(GatewayMessage request, int outcomeIndex) {
+        AuditItem item = request.getCaller().getAuditItem();
+        return request.hasDiscardOrphans()
+                ? item.toBuilder()
+                        .setSubject(request.getDiscardOrphans().getIds(outcomeIndex))
+                        .build()
+                : item;
     }
 
     private static AuditItem describeChange(FlowChange change, long revision) {

@@ -8,6 +8,7 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hello;
@@ -286,6 +287,7 @@ public final class ChildSurveys {
                                 topology.findEndpoint(
                                         flow.getRequest().getSpec().getSource()),
                                 child.number)
+                        && flow.getRequest().getSpec().getProtocol() != IpProtocol.UNRECOGNIZED
                         && flow.getPathsCount() <= MAX_PATH_COUNT
                         && flow.getPathsList().stream().allMatch(path -> path.getBandwidthKbps() > 0))
                 .toList();

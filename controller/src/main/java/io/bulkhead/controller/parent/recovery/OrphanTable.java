@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.recovery;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.InvalidFieldException;
@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -152,15 +153,14 @@ public final class OrphanTable {
     @Nullable
     Flow findStoredFlow(Orphan orphan) {
         String destination = endpointIdsByIp.get(orphan.getDestinationIp());
-        IpProtocol protocol = IpProtocol.forNumber(orphan.getProtocolValue());
-        if (destination == null || protocol == null) {
+        if (destination == null) {
             return null;
         }
         Flow flow = context.flows()
                 .findByMatch(new FlowTable.Match(
                         context.topology().getEndpoint(orphan.getSource()).getNumber(),
                         context.topology().getEndpoint(destination).getNumber(),
-                        protocol,
+                        orphan.getProtocol(),
                         orphan.getPort()));
         return flow != null
                         && flow.getDirections().stream().map(EntryMatch::new).anyMatch(new EntryMatch(orphan)::equals)
@@ -177,6 +177,7 @@ public final class OrphanTable {
                         + Long.toUnsignedString(Collections.max(versions), 36))
                 .setSource(request.getSpec().getSource())
                 .setDestinationIp(request.getDestinationIp())
+                .setDestination(endpointIdsByIp.getOrDefault(request.getDestinationIp(), ""))
                 .setProtocolValue(request.getSpec().getProtocolValue())
                 .setPort(request.getSpec().getPort())
                 .setReverse(request.getReverse())
@@ -201,12 +202,11 @@ public final class OrphanTable {
     }
 
     private static String formatMatch(EntryMatch match) {
-        IpProtocol protocol = IpProtocol.forNumber(match.protocol());
         return String.join(
                 ":",
                 match.source(),
                 Addresses.formatIp(match.destinationIp()),
-                protocol == null ? Integer.toString(match.protocol()) : Ascii.toLowerCase(protocol.name()),
+                EnumNames.formatName(Objects.requireNonNull(IpProtocol.forNumber(match.protocol()))),
                 (match.isReverse() ? "from-" : "") + match.port());
     }
 

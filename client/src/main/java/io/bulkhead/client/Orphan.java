@@ -1,0 +1,30 @@
+package io.bulkhead.client;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.IpProtocol;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ingress entry that a switch has and the parent's log lacks, after a loss of state.
+ *
+ * @param id names the match and the entry's version
+ * @param state {@code forwarding}, or {@code discarding} until its switch confirms the discard
+ * @param destination null if no endpoint has {@code destinationIp}
+ * @param reverse whether it carries the replies of a bidirectional flow, whose source port is {@code port}
+ * @param storedFlowId the flow that has its match and an earlier request, if there is one
+ * @param spec its request by its domain's word, unless that has lost it too
+ */
+public record Orphan(
+        String id,
+        String state,
+        String domain,
+        String source,
+        @Nullable String destination,
+        String destinationIp,
+        IpProtocol protocol,
+        int port,
+        boolean reverse,
+        int bandwidthKbps,
+        int pathCount,
+        @Nullable String storedFlowId,
+        @Nullable FlowSpec spec) {}
