@@ -132,6 +132,11 @@ public class ForwardingDataPlane implements DataPlane {
     }
 
     @Override
+    public void readRuleCounts(int switchNumber, Consumer<List<RuleCount>> onRead) {
+        delegate.readRuleCounts(switchNumber, onRead);
+    }
+
+    @Override
     public void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead) {
         delegate.readPortCounters(switchNumber, onRead);
     }

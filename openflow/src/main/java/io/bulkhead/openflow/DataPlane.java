@@ -186,6 +186,16 @@ public interface DataPlane {
     void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead);
 
     /**
+     * Passes the counts of a switch's active ingress entries, hops and exit counters to {@code onRead}; never, if the switch does
+     * not provide them. It omits the hops whose probes have their own meter. A {@link RuleId.ProbeLimitId} without a label has
+     * the probes that have reached a boundary port's shared meter.
+     */
+    void readRuleCounts(int switchNumber, Consumer<List<RuleCount>> onRead);
+
+    /** The packets that have passed a rule's meter. The count may restart at any time. */
+    record RuleCount(RuleId id, long packetCount) {}
+
+    /**
      * The packet and byte counts of one port. A count that the switch does not keep is negative.
      *
      * @param receiveDropCount the received frames that were dropped or had errors, as far as the switch counts them
@@ -271,6 +281,9 @@ public interface DataPlane {
         void onNeighbourMessage(int boundaryPort, byte[] payload);
 
         void onProbe(long nonce);
+
+        /** A probe, which may be malformed, has passed this last hop and its port's shared meter. */
+        default void onLastHopProbe(int boundaryPort, int routeLabel) {}
 
         /** A token of {@link #sendLinkToken} has arrived at this port. */
         default void onLinkToken(int switchNumber, int switchPort, long nonce) {}

@@ -46,7 +46,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.projectfloodlight.openflow.protocol.match.Match;
 import org.projectfloodlight.openflow.protocol.match.MatchField;
 import org.projectfloodlight.openflow.types.EthType;
@@ -271,7 +270,6 @@ class InteriorVerificationTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowsLeaveADisconnectedSwitchWithoutTablesThatRejectedItsLoopbackEntry() {
         startCluster(false);
         removeLoopbackEntry("a1");
@@ -285,7 +283,6 @@ class InteriorVerificationTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowsLeaveADisconnectedSwitchThatHasLostOnlyItsSegments() {
         startCluster(false);
         SwitchNode target = fabric.getSwitch(INTERIOR_MARKER + "a1");
@@ -610,7 +607,6 @@ class InteriorVerificationTest {
 
     /** Each data packet is replaced by a frame that the next switch counts and then drops. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void dropsInsideASwitchAreFoundForALocalFlow() {
         ChainFixture fixture = new ChainFixture("200 a b");
         FlowSpec flow = fixture.putFlow(

@@ -16,6 +16,7 @@ import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.NetworkState;
 import io.bulkhead.controller.domain.state.SwitchFences;
 import io.bulkhead.controller.domain.transit.HopTable;
+import io.bulkhead.controller.domain.verification.LegCounters;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ChildMessage;
@@ -45,6 +46,7 @@ public final class DomainController implements Controller {
     private final ParentClient parent;
     private final RuleAdopter adopter;
     private final GatewayService gateways;
+    private final LegCounters legCounters;
     private final SwitchListener switchListener;
 
     private boolean hasNetworkChange;
@@ -92,8 +94,15 @@ public final class DomainController implements Controller {
         failures = new PathFailures(context, resources, flows);
         context.switchResources.setFlowSource(flows::getFlowsAt);
         adopter = new RuleAdopter(context, fences, hops, flows, updater, activator);
+        legCounters = new LegCounters(context, hops, flows);
         switchListener = new SwitchListener(
-                context, flows, adopter, failures, activator, new RejectedRules(context, hops, flows, failures));
+                context,
+                flows,
+                adopter,
+                failures,
+                activator,
+                new RejectedRules(context, hops, flows, failures),
+                legCounters);
         dataPlane.start(context.generations.getGeneration(), switchListener);
     }
 
@@ -161,6 +170,7 @@ public final class DomainController implements Controller {
         }
         context.pipeline.submitDueChanges(nowNs);
         plans.reviewPlans(nowNs);
+        legCounters.advanceRounds(nowNs);
         context.linkVerifier.advanceRounds(
                 nowNs,
                 hasCommands

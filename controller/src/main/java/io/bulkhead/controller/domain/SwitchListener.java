@@ -6,6 +6,7 @@ import io.bulkhead.controller.domain.ingress.PathFailures;
 import io.bulkhead.controller.domain.plan.PlanActivator;
 import io.bulkhead.controller.domain.recovery.RuleAdopter;
 import io.bulkhead.controller.domain.state.DomainContext;
+import io.bulkhead.controller.domain.verification.LegCounters;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.openflow.SwitchCapacity;
@@ -23,6 +24,7 @@ final class SwitchListener implements DataPlane.Listener {
     private final PathFailures failures;
     private final PlanActivator activator;
     private final RejectedRules rejectedRules;
+    private final LegCounters legCounters;
 
     SwitchListener(
             DomainContext context,
@@ -30,7 +32,9 @@ final class SwitchListener implements DataPlane.Listener {
             RuleAdopter adopter,
             PathFailures failures,
             PlanActivator activator,
-            RejectedRules rejectedRules) {
+            RejectedRules rejectedRules,
+            LegCounters legCounters) {
+        this.legCounters = legCounters;
         this.rejectedRules = rejectedRules;
         this.failures = failures;
         this.activator = activator;
@@ -134,6 +138,11 @@ final class SwitchListener implements DataPlane.Listener {
         if (nonce != 0) {
             context.reports.addProbe(nonce, context.environment.getTimeNs());
         }
+    }
+
+    @Override
+    public void onLastHopProbe(int boundaryPort, int routeLabel) {
+        legCounters.recordProbe(boundaryPort, routeLabel);
     }
 
     @Override

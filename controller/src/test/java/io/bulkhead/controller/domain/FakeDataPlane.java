@@ -162,6 +162,9 @@ final class FakeDataPlane implements DataPlane {
     public void sendLocalToken(int switchNumber, int switchPort, long nonce) {}
 
     @Override
+    public void readRuleCounts(int switchNumber, Consumer<List<RuleCount>> onRead) {}
+
+    @Override
     public void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead) {}
 
     @Override

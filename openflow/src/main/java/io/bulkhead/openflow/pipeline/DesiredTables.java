@@ -16,6 +16,7 @@ import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
+import io.bulkhead.openflow.DataPlane.RuleCount;
 import io.bulkhead.openflow.RuleId.ExitCounterId;
 import io.bulkhead.openflow.RuleId.FragmentSampleId;
 import io.bulkhead.openflow.RuleId.HopId;
@@ -30,6 +31,7 @@ import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.MeterStatistics;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -397,6 +399,31 @@ public final class DesiredTables {
         CounterOffset offset = rule.state.counterOffset;
         long uncountedCount = rule.state.sentProbeCount + (offset == null ? 0 : offset.getPacketCount());
         return new HopCounter(id.boundaryPort(), id.routeLabel(), statistics.getPassedPacketCount() + uncountedCount);
+    }
+
+    /** See {@link DataPlane#readRuleCounts}, and {@link #findCounter} for {@code serialNumberLimit}. */
+    public List<RuleCount> listRuleCounts(Long2ObjectMap<IngressUsage> totalsByMeterId, long serialNumberLimit) {
+        List<RuleCount> counts = new ArrayList<>();
+        for (Rule rule : rules.getCommitted().values()) {
+            IngressUsage total = rule.meter == null ? null : totalsByMeterId.get(rule.state.meterId);
+            boolean isCounted = rule.id instanceof HopId hop
+                    ? !hasProbeLimit(hop.boundaryPort(), hop.routeLabel())
+                    : rule.id instanceof IngressId || rule.id instanceof ExitCounterId;
+            if (total != null
+                    && isCounted
+                    && rule.state.serialNumber < serialNumberLimit
+                    && !capacity.isRejected(rule)) {
+                counts.add(new RuleCount(rule.id, total.packetCount() - total.droppedCount()));
+            }
+        }
+        int portIndex = 0;
+        for (BoundaryPort port : layout.getBoundaryPorts()) {
+            IngressUsage probes = totalsByMeterId.get(Meters.getProbeMeterId(portIndex++));
+            if (probes != null) {
+                counts.add(new RuleCount(new ProbeLimitId(port.getNumber(), DataPlane.NO_LABEL), probes.packetCount()));
+            }
+        }
+        return counts;
     }
 
     /** The rule is the standby if {@code meter} is null. */

@@ -49,8 +49,12 @@ final class Meters {
                 getDormantMeterId(boundaryPortIndex, boundaryPortCount), PROBES_PER_SECOND / 2, PROBES_PER_SECOND / 2);
     }
 
+    static long getProbeMeterId(int boundaryPortIndex) {
+        return 2 + 2L * boundaryPortIndex;
+    }
+
     static byte[] createProbeMeter(int boundaryPortIndex) {
-        return MeterMods.createPacketMeter(2 + 2L * boundaryPortIndex, PROBES_PER_SECOND, PROBES_PER_SECOND);
+        return MeterMods.createPacketMeter(getProbeMeterId(boundaryPortIndex), PROBES_PER_SECOND, PROBES_PER_SECOND);
     }
 
     static byte[] createFragmentMeter() {

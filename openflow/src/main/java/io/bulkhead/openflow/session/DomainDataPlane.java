@@ -2,6 +2,7 @@ package io.bulkhead.openflow.session;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
@@ -290,6 +291,14 @@ final class DomainDataPlane implements DataPlane {
         }
     }
 
+    @Override
+    public void readRuleCounts(int switchNumber, Consumer<List<RuleCount>> onRead) {
+        ManagedSwitch managedSwitch = switches.get(switchNumber);
+        if (managedSwitch != null) {
+            managedSwitch.readRuleCounts(onRead);
+        }
+    }
+
     boolean isRunning() {
         return term != null && !isClosed;
     }
@@ -334,8 +343,11 @@ final class DomainDataPlane implements DataPlane {
     private void countProbe(HopId hop) {
         BoundaryPort port = boundaryPorts.get(hop.boundaryPort());
         if (port == null
-                || tablesBySwitch.get(port.getSwitchNumber()).hasProbeLimit(hop.boundaryPort(), hop.routeLabel())
-                || sharedProbeCounts.addTo(hop.boundaryPort(), 1) < MAX_SHARED_PROBES_PER_TICK) {
+                || tablesBySwitch.get(port.getSwitchNumber()).hasProbeLimit(hop.boundaryPort(), hop.routeLabel())) {
+            return;
+        }
+        requireNonNull(term).listener().onLastHopProbe(hop.boundaryPort(), hop.routeLabel());
+        if (sharedProbeCounts.addTo(hop.boundaryPort(), 1) < MAX_SHARED_PROBES_PER_TICK) {
             return;
         }
         // The controller decides when its own staged changes take effect.

@@ -8,6 +8,8 @@ import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Reads the meters of one switch's flows periodically, with one request at a time. */
 final class IngressMeterReader {
@@ -43,16 +45,32 @@ final class IngressMeterReader {
         if ((type != Wire.MULTIPART_REPLY && type != Wire.ERROR) || Wire.getXid(message) != xid) {
             return false;
         }
-        if (type == Wire.MULTIPART_REPLY && totalsByMeterId.size() <= TableRead.MAX_ITEM_COUNT) {
-            for (MeterStatistics statistics = new MeterStatistics(message); statistics.moveToNext(); ) {
-                totalsByMeterId.put(statistics.getMeterId(), IngressUsage.readTotal(statistics));
-            }
-        }
+        collectTotals(message, totalsByMeterId);
         if (Wire.isLastPart(message)) {
             tables.getRateMeters().addIngressReadings(totalsByMeterId, serialNumberLimit, listener);
             cancelRequest();
         }
         return true;
+    }
+
+    /** Reads all meters once, apart from the periodic requests. */
+    void readRuleCounts(SwitchSession session, Consumer<List<DataPlane.RuleCount>> onRead) {
+        Long2ObjectMap<IngressUsage> totals = new Long2ObjectOpenHashMap<>();
+        long limit = tables.getNextSerialNumber();
+        session.sendQuery(Requests.COUNTER_READ, reply -> {
+            collectTotals(reply, totals);
+            if (Wire.isLastPart(reply)) {
+                onRead.accept(tables.listRuleCounts(totals, limit));
+            }
+        });
+    }
+
+    private static void collectTotals(byte[] reply, Long2ObjectMap<IngressUsage> totals) {
+        if (Wire.getType(reply) == Wire.MULTIPART_REPLY && totals.size() <= TableRead.MAX_ITEM_COUNT) {
+            for (MeterStatistics statistics = new MeterStatistics(reply); statistics.moveToNext(); ) {
+                totals.put(statistics.getMeterId(), IngressUsage.readTotal(statistics));
+            }
+        }
     }
 
     void cancelRequest() {

@@ -179,6 +179,18 @@ final class ManagedSwitch implements SessionHandler {
         }
     }
 
+    void readRuleCounts(Consumer<List<DataPlane.RuleCount>> onRead) {
+        if (phase == Phase.WRITING) {
+            long readAttempt = attempt;
+            ingressMeterReader.readRuleCounts(getSession(), counts -> {
+                // A synchronization may assign other meter IDs.
+                if (attempt == readAttempt) {
+                    onRead.accept(counts);
+                }
+            });
+        }
+    }
+
     /** Returns whether the frame was sent. */
     boolean sendFrame(int switchPort, byte[] frame) {
         if (!isConfirmedMaster()) {

@@ -150,7 +150,7 @@ public final class FlowPath {
         return installedLeg.leg;
     }
 
-    int getRouteLabel() {
+    public int getRouteLabel() {
         return route == null ? DataPlane.NO_LABEL : route.label;
     }
 

@@ -14,6 +14,7 @@ import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.ChildAlarms;
 import io.bulkhead.protocol.InteriorAlarm;
 import io.bulkhead.routing.CapacityLedger;
+import io.bulkhead.routing.Leg;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A domain's alarms at one instant. Its operators get the elements' names, and the parent only their number. */
 public final class DomainAlarms {
@@ -37,6 +39,7 @@ public final class DomainAlarms {
         INTERIOR_LINK_LOSSY("interior links that lose packets"),
         INTERIOR_LINK_SLOW("interior links whose latency exceeds the inventory's"),
         INTERIOR_LINK_OVERCOMMITTED("interior links whose reservations leave too little for labels and framing"),
+        INTERIOR_PATH_LOSSY("switches that fewer packets reach than were sent to them"),
         INTERIOR_LINK_UNVERIFIED("interior links whose tokens are missing"),
         INTERIOR_LINK_FLAPPING("interior links that keep failing"),
         INTERIOR_LINK_MTU_TOO_SMALL("interior links that pass no frames of full size"),
@@ -71,6 +74,7 @@ public final class DomainAlarms {
         elementHash = Hashing.sipHash24(~secret, secret);
         addSwitchAlarms(context);
         addLinkAlarms(context);
+        addLegAlarms(context);
         context.linkVerifier.ports.getFaultyPorts().forEach(this::addPortAlarms);
         if (!context.switchResources.hasHeapForHops(1)) {
             addAlarm(Kind.HOP_LIMIT_REACHED, context.interior.inventory.getId(), "its heap holds no further route");
@@ -131,6 +135,22 @@ public final class DomainAlarms {
                 addLinkAlarm(Kind.INTERIOR_LINK_MISCABLED, direction, "does not lead");
             } else if (!network.isLinkDown(direction.linkNumber)) {
                 addImpairmentAlarms(direction);
+            }
+        }
+    }
+
+    private void addLegAlarms(DomainContext context) {
+        for (LossyLegs.Verdict verdict : context.linkVerifier.lossyLegs.getVerdicts()) {
+            Leg leg = verdict.leg();
+            if (leg != null) {
+                List<String> switchIds = IntStream.rangeClosed(0, leg.getLinkCount())
+                        .mapToObj(index -> network.getSwitchId(context.interior.getSwitch(leg, index)))
+                        .toList();
+                addAlarm(
+                        Kind.INTERIOR_PATH_LOSSY,
+                        switchIds.get(leg.getLinkCount()),
+                        "packets " + (verdict.isProven() ? "are" : "may be") + " lost along "
+                                + String.join(", ", switchIds));
             }
         }
     }

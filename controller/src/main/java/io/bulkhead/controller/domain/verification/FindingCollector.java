@@ -61,6 +61,7 @@ final class FindingCollector {
                 detectDisconnectedSwitches(network, areAllSilent, context.environment.getTimeNs());
         context.forwardingVerifier.checkSwitches(disconnectedSwitches, context.environment.getTimeNs());
         if (context.interior.hasFaultyLinks()
+                || !context.linkVerifier.lossyLegs.getVerdicts().isEmpty()
                 || !disconnectedSwitches.isEmpty()
                 || !context.switchFindings.getFailedAudits().isEmpty()) {
             context.legs
@@ -108,10 +109,13 @@ final class FindingCollector {
         boolean crossesDisconnectedSwitch = disconnectedSwitches.get(leg.getStartSwitch());
         boolean lacksRules = context.switchFindings.isLosingRules(leg.getStartSwitch());
         boolean deliversNothing = false;
-        boolean isLossy = context.forwardingVerifier.forwardsNothing(leg.getStartSwitch());
+        LossyLegs.Verdict verdict = context.linkVerifier.lossyLegs.findVerdict(leg);
+        boolean isLossy = (verdict != null && verdict.isProven())
+                || context.forwardingVerifier.forwardsNothing(leg.getStartSwitch());
         int excessUs = 0;
         boolean lacksTokens = false;
-        FlowHealth.Cause portCause = FlowHealth.Cause.NONE;
+        FlowHealth.Cause portCause =
+                verdict == null || verdict.isProven() ? FlowHealth.Cause.NONE : FlowHealth.Cause.FRAMES_DROPPED;
         for (int index = 0; index < leg.getLinkCount(); index++) {
             LinkDirection direction = context.linkVerifier.getDirection(leg.getLink(index));
             lacksRules |= context.switchFindings.isLosingRules(direction.toSwitch);

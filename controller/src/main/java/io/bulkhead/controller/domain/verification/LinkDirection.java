@@ -97,6 +97,10 @@ final class LinkDirection {
         return deliversNothing() || loss.isLossy() || delay.getExcessUs() > 0 || heartbeat.isMissing();
     }
 
+    boolean mayLosePackets() {
+        return deliversNothing() || loss.isLossy() || heartbeat.isMissing() || findPortCause() != Cause.NONE;
+    }
+
     /** Returns what its two ports mean for its flows, or NONE. */
     Cause findPortCause() {
         return PortCauses.selectWorse(sender.findCause(sender.outbound), receiver.findCause(receiver.inbound));

@@ -11,14 +11,16 @@ import io.bulkhead.replication.StoreContents;
 import java.util.List;
 import java.util.Objects;
 
-/** Passes the verdicts about links and ports to the next leader, which would need minutes to reach them again. */
+/** Passes the verdicts about links, ports and legs to the next leader, which would need minutes to reach them again. */
 public final class LinkFindingLog {
     private final List<LinkDirection> directions;
     private final PortMonitor ports;
+    private final LossyLegs lossyLegs;
     private final Environment environment;
     private StoredLinkFindings loggedFindings = StoredLinkFindings.getDefaultInstance();
 
-    LinkFindingLog(List<LinkDirection> directions, PortMonitor ports, Environment environment) {
+    LinkFindingLog(List<LinkDirection> directions, PortMonitor ports, LossyLegs lossyLegs, Environment environment) {
+        this.lossyLegs = lossyLegs;
         this.ports = ports;
         this.directions = directions;
         this.environment = environment;
@@ -28,6 +30,7 @@ public final class LinkFindingLog {
     public void restore(StoreContents store) {
         StoreTables.readTable(store, DOMAIN_TABLE_LINK_FINDINGS, StoredLinkFindings.parser())
                 .forEach(stored -> loggedFindings = stored);
+        loggedFindings.getLegsList().forEach(finding -> lossyLegs.restoreFinding(finding, environment.getTimeNs()));
         for (StoredPortFinding finding : loggedFindings.getPortsList()) {
             PortCondition port = ports.findPort(finding.getSwitchNumber(), finding.getSwitchPort());
             if (port != null) {
@@ -54,7 +57,8 @@ public final class LinkFindingLog {
                 .map(PortCondition::createFinding)
                 .filter(Objects::nonNull)
                 .forEach(builder::addPorts);
-        StoredLinkFindings findings = builder.build();
+        StoredLinkFindings findings =
+                builder.addAllLegs(lossyLegs.createFindings()).build();
         if (!findings.equals(loggedFindings)) {
             loggedFindings = findings;
             environment

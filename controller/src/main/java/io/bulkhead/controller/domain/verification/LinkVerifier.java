@@ -55,6 +55,8 @@ public final class LinkVerifier {
 
     public final LinkFindingLog findingLog;
     public final PortMonitor ports;
+    final LossyLegs lossyLegs = new LossyLegs();
+    private BitSet linksOfLossyLegs = new BitSet();
     private final LinkHeartbeats heartbeats;
     private final Interior interior;
     private final NetworkState network;
@@ -93,7 +95,7 @@ public final class LinkVerifier {
             linksByNumber[link.number] = link;
             directions.addAll(link.directions);
         }
-        findingLog = new LinkFindingLog(directions, ports, environment);
+        findingLog = new LinkFindingLog(directions, ports, lossyLegs, environment);
         heartbeats = new LinkHeartbeats(interior, dataPlane, ports, directions);
         nextHeartbeatNs = environment.getTimeNs() + HEARTBEAT_INTERVAL_NS;
         nextRoundNs = environment.getTimeNs() + ROUND_INTERVAL_NS;
@@ -224,6 +226,7 @@ public final class LinkVerifier {
             ports.startRound(++heartbeatCount);
             heartbeats.startRound(heartbeatCount);
             ports.collectFaults();
+            linksOfLossyLegs = lossyLegs.findSuspectLinks(network);
             links.forEach(this::updateImpairment);
             findingLog.writeChanges();
         }
@@ -266,7 +269,7 @@ public final class LinkVerifier {
 
     private void updateImpairment(Link link) {
         boolean hasFailedHandshake = link.isMeasurable && link.isUnverified && link.remainingAttemptCount == 0;
-        boolean isImpaired = hasFailedHandshake;
+        boolean isImpaired = hasFailedHandshake || linksOfLossyLegs.get(link.number);
         boolean isFaulty = false;
         for (LinkDirection direction : link.directions) {
             isImpaired |= direction.hasFinding() || PortCauses.movesFlows(direction.findPortCause());

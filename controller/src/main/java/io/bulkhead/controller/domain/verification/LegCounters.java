@@ -1,0 +1,254 @@
+package io.bulkhead.controller.domain.verification;
+
+import io.bulkhead.controller.domain.ingress.FlowPath;
+import io.bulkhead.controller.domain.ingress.IngressFlow;
+import io.bulkhead.controller.domain.ingress.IngressTable;
+import io.bulkhead.controller.domain.state.DomainContext;
+import io.bulkhead.controller.domain.transit.HopTable;
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.openflow.DataPlane.PortCounters;
+import io.bulkhead.openflow.DataPlane.RuleCount;
+import io.bulkhead.openflow.RuleId;
+import io.bulkhead.openflow.RuleId.ExitCounterId;
+import io.bulkhead.openflow.RuleId.HopId;
+import io.bulkhead.openflow.RuleId.IngressId;
+import io.bulkhead.openflow.RuleId.ProbeLimitId;
+import io.bulkhead.routing.Leg;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the packets that start on first, last and local legs with those that reach their ends, which finds a loss inside a
+ * switch. It needs no entry of its own: it reads the meters of flows, hops and exit counters, and the access ports' counters.
+ * The parent does the same for transit legs.
+ */
+public final class LegCounters {
+    /** Longer than the age of a counter and the delay of a queue together. */
+    private static final long ROUND_INTERVAL_NS = 5_000_000_000L;
+
+    /** One simultaneous reading of the switches. */
+    private static final class Round {
+        final long startNs;
+        long replyNs;
+        final List<RuleCount> ruleCounts = new ArrayList<>();
+        final Long2LongMap countsBySink = new Long2LongOpenHashMap();
+
+        Round(long startNs) {
+            this.startNs = startNs;
+            countsBySink.defaultReturnValue(LegSink.NO_COUNT);
+        }
+    }
+
+    /** The probes of the routes that enter by one boundary port and end in this domain. */
+    private static final class Probes {
+        long receivedCount;
+        long meteredCount = Long.MAX_VALUE;
+        long maxMissingCount;
+
+        /** Those of the latest round that a meter or a control channel has dropped. They may belong to any of the routes. */
+        long newMissingCount;
+
+        void addReading(long newMeteredCount) {
+            long missingCount = newMeteredCount - receivedCount;
+            newMissingCount = newMeteredCount < meteredCount ? 0 : Math.max(0, missingCount - maxMissingCount);
+            maxMissingCount = newMeteredCount < meteredCount ? missingCount : maxMissingCount + newMissingCount;
+            meteredCount = newMeteredCount;
+        }
+    }
+
+    private final DomainContext context;
+    private final HopTable hops;
+    private final IngressTable flows;
+
+    /** By endpoint number, or by {@link #getExitKey}. */
+    private final Long2ObjectMap<LegSink> sinks = new Long2ObjectLinkedOpenHashMap<>();
+
+    private final Int2ObjectMap<Probes> probesByPort = new Int2ObjectOpenHashMap<>();
+    private @Nullable Round round;
+    private long nextRoundNs;
+
+    public LegCounters(DomainContext context, HopTable hops, IngressTable flows) {
+        this.context = context;
+        this.hops = hops;
+        this.flows = flows;
+        nextRoundNs = context.environment.getTimeNs() + ROUND_INTERVAL_NS;
+    }
+
+    private static long getExitKey(int exitPort, int routeLabel) {
+        return (long) routeLabel << Integer.SIZE | exitPort;
+    }
+
+    /** Every other round is left out while no count looks wrong. */
+    public void advanceRounds(long nowNs) {
+        if (nowNs - nextRoundNs < 0) {
+            return;
+        }
+        nextRoundNs = nowNs + ROUND_INTERVAL_NS;
+        boolean wasRead = round != null;
+        if (round != null) {
+            applyRound(round, nowNs);
+            round = null;
+        }
+        context.linkVerifier.lossyLegs.expireVerdicts(context.legs, nowNs);
+        if (!wasRead || sinks.values().stream().anyMatch(sink -> sink.loss.isSuspect())) {
+            round = startRound(nowNs);
+        }
+    }
+
+    /** The probe has passed the meters of this hop and of its port. */
+    public void recordProbe(int boundaryPort, int routeLabel) {
+        getProbes(boundaryPort).receivedCount++;
+        HopTable.InstalledHop hop = hops.findHop(routeLabel, boundaryPort);
+        LegSink sink = hop == null ? null : sinks.get(hop.getEndpoint());
+        if (sink != null) {
+            sink.addProbes(1);
+        }
+    }
+
+    private Probes getProbes(int boundaryPort) {
+        return probesByPort.computeIfAbsent(boundaryPort, (int unused) -> new Probes());
+    }
+
+    private Round startRound(long nowNs) {
+        Round started = new Round(nowNs);
+        BitSet meterSwitches = new BitSet();
+        BitSet portSwitches = new BitSet();
+        for (HopTable.InstalledHop hop : hops.getHops()) {
+            if (!hop.getLeg().hasExitPort() && hop.getReservedKbps() > 0) {
+                addSwitches(hop.getLeg(), meterSwitches, portSwitches);
+            }
+        }
+        for (IngressFlow flow : flows.getFlows()) {
+            if (!flow.paths.isEmpty()) {
+                addSwitches(flow.paths.get(0).getLeg(), meterSwitches, portSwitches);
+            }
+        }
+        meterSwitches.stream()
+                .forEach(number -> context.dataPlane.readRuleCounts(number, counts -> {
+                    started.replyNs = context.environment.getTimeNs();
+                    started.ruleCounts.addAll(counts);
+                }));
+        portSwitches.stream()
+                .forEach(number ->
+                        context.dataPlane.readPortCounters(number, counters -> recordPorts(started, number, counters)));
+        return started;
+    }
+
+    private void addSwitches(Leg leg, BitSet meterSwitches, BitSet portSwitches) {
+        meterSwitches.set(leg.getStartSwitch());
+        (leg.hasExitPort() ? meterSwitches : portSwitches).set(context.interior.getSwitch(leg, leg.getLinkCount()));
+    }
+
+    private void recordPorts(Round target, int switchNumber, List<PortCounters> readings) {
+        target.replyNs = context.environment.getTimeNs();
+        for (PortCounters reading : readings) {
+            PortCondition port = context.linkVerifier.ports.findPort(switchNumber, reading.port());
+            // The findings of a port explain its own drops.
+            if (port != null && port.kind == PortCondition.Kind.ACCESS && reading.sentCount() >= 0) {
+                target.countsBySink.put(port.number, reading.sentCount() + reading.sendDropCount());
+            }
+        }
+    }
+
+    private void applyRound(Round ended, long nowNs) {
+        probesByPort.values().forEach(probes -> probes.newMissingCount = 0);
+        Int2ObjectMap<IntSet> entryPortsByEndpoint = new Int2ObjectOpenHashMap<>();
+        for (RuleCount count : ended.ruleCounts) {
+            if (count.id() instanceof ExitCounterId exit) {
+                ended.countsBySink.put(getExitKey(exit.boundaryPort(), exit.routeLabel()), count.packetCount());
+            } else if (count.id() instanceof ProbeLimitId limit) {
+                getProbes(limit.boundaryPort()).addReading(count.packetCount());
+            } else if (count.id() instanceof IngressId ingress) {
+                addFlow(ingress, count.packetCount());
+            } else if (count.id() instanceof HopId id) {
+                HopTable.InstalledHop hop = hops.findHop(id.routeLabel(), id.boundaryPort());
+                if (hop != null && !hop.getLeg().hasExitPort()) {
+                    addSender(hop.getEndpoint(), id, hop.getLeg(), count.packetCount());
+                    entryPortsByEndpoint
+                            .computeIfAbsent(hop.getEndpoint(), (int unused) -> new IntOpenHashSet())
+                            .add(id.boundaryPort());
+                }
+            }
+        }
+        sinks.long2ObjectEntrySet().removeIf(entry -> {
+            LegSink sink = entry.getValue();
+            if (entry.getLongKey() <= Integer.MAX_VALUE) {
+                entryPortsByEndpoint
+                        .getOrDefault((int) entry.getLongKey(), IntSet.of())
+                        .forEach((int port) -> sink.addProbes(getProbes(port).newMissingCount));
+            }
+            return !sink.addReading(ended.countsBySink.get(entry.getLongKey()), ended.startNs, ended.replyNs)
+                    || !reviewVerdict(sink, nowNs);
+        });
+    }
+
+    private void addFlow(IngressId id, long packetCount) {
+        IngressFlow flow = flows.findFlow(id.match());
+        if (flow == null || flow.paths.isEmpty() || flow.paths.get(0).version != id.version()) {
+            return;
+        }
+        FlowPath path = flow.paths.get(0);
+        AccessPort destination = flow.destination;
+        if (path.getLeg().hasExitPort()) {
+            addSender(getExitKey(path.getLeg().getExitPort(), path.getRouteLabel()), id, path.getLeg(), packetCount);
+        } else if (destination != null) {
+            addSender(destination.getNumber(), id, path.getLeg(), packetCount);
+        }
+    }
+
+    /** A leg whose loss has a known cause is left out, so that the loss is not charged to the sink's other legs. */
+    private void addSender(long sinkKey, RuleId id, Leg leg, long packetCount) {
+        boolean isExplained = context.interior.isBroken(leg)
+                || (!leg.hasExitPort() && context.interior.network.isEndpointDown((int) sinkKey));
+        for (int index = 0; index < leg.getLinkCount(); index++) {
+            isExplained |= context.linkVerifier.getDirection(leg.getLink(index)).mayLosePackets();
+        }
+        if (!isExplained) {
+            sinks.computeIfAbsent(sinkKey, (long unused) -> new LegSink(leg.hasExitPort()))
+                    .addSender(id, leg, packetCount);
+        }
+    }
+
+    /** Returns false once the flows have left the legs that lost packets, so that the sink starts anew. */
+    private boolean reviewVerdict(LegSink sink, long nowNs) {
+        LossyLegs verdicts = context.linkVerifier.lossyLegs;
+        sink.loss.expireHoldDown(nowNs);
+        if (!sink.loss.isLossy()) {
+            sink.blamedLegs.forEach(verdicts::removeVerdict);
+            sink.blamedLegs = List.of();
+        } else if (sink.blamedLegs.isEmpty()) {
+            // Nothing else verifies a disconnected switch, so it is the likely cause.
+            List<Leg> unverifiedLegs = sink.listActiveLegs().stream()
+                    .filter(this::crossesUnreadySwitch)
+                    .toList();
+            sink.blamedLegs = unverifiedLegs.isEmpty() ? sink.listActiveLegs() : unverifiedLegs;
+            sink.blamedLegs.forEach(
+                    leg -> verdicts.addVerdict(leg, !unverifiedLegs.isEmpty() || sink.hasLostPackets(leg), nowNs));
+        } else if (sink.blamedLegs.stream().allMatch(sink::hasSenderOn)) {
+            sink.blamedLegs.forEach(leg -> verdicts.addVerdict(leg, false, nowNs));
+        } else {
+            sink.blamedLegs.stream().filter(sink::hasSenderOn).forEach(verdicts::removeDoubt);
+            return false;
+        }
+        return true;
+    }
+
+    private boolean crossesUnreadySwitch(Leg leg) {
+        for (int index = 0; index <= leg.getLinkCount(); index++) {
+            if (!context.interior.network.isSwitchReady(context.interior.getSwitch(leg, index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
