@@ -43,6 +43,8 @@ A meter now shows its bandwidth exactly, so the tolerance of 3 kbit/s and the li
 A domain that loses its disks at the upgrade adopts the old, lower rates. It raises a path to its request's bandwidth once the parent says that the path was placed for that revision, which also corrects a throttled meter.
 A path of an earlier revision keeps the lower rate until it is replaced.
 
+On Open vSwitch, upgrades with steady traffic lost 0 of 38,600 packets in four runs: from 0.4.0, again with the domains' disks deleted, again so with a region, and from 0.2.0 with an external carrier.
+
 ## Limits
 
 - A meter cannot tell an honest backlog from the same burst of a liar, and OpenFlow has no shaper.

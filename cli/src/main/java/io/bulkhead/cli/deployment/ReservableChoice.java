@@ -53,11 +53,11 @@ final class ReservableChoice {
     /** Lists the links that could not take the flows of the busiest link beside their own, and throws if there is one. */
     private static void checkRoom(List<Link> links, Map<String, Long> reservedKbps, PrintWriter output) {
         long busiestKbps = links.isEmpty() ? 0 : Collections.max(reservedKbps.values());
-        int tightCount = 0;
+        boolean lacksRoom = false;
         for (Link link : links) {
             long linkKbps = reservedKbps.getOrDefault(link.id(), 0L);
             if (linkKbps + busiestKbps > link.reservableKbps()) {
-                tightCount++;
+                lacksRoom = true;
                 output.printf(
                         "link %s: %s Mbit/s reserved; its limit would fall from %s to %s%s%n",
                         link.id(),
@@ -67,12 +67,11 @@ final class ReservableChoice {
                         linkKbps > link.reservableKbps() ? ", so it would admit no flow" : "");
             }
         }
-        if (tightCount > 0) {
+        if (lacksRoom) {
             output.flush();
             throw new IllegalArgumentException(
                     "nothing was changed: with " + DEFAULT_RESERVABLE_PERCENT
-                            + "% of its capacity reservable, each of these " + tightCount
-                            + " links lacks room for a reroute of the busiest link's "
+                            + "% of its capacity reservable, each link above lacks room for a reroute of the busiest link's "
                             + formatMbps(busiestKbps) + " Mbit/s. No choice evicts a flow:\n  " + OPTION + " "
                             + DEFAULT_RESERVABLE_PERCENT
                             + " leaves room for labels and framing.\n  " + OPTION
