@@ -1,6 +1,7 @@
 package io.bulkhead.allocation;
 
 import io.bulkhead.allocation.RelatedPaths.GroupPath;
+import io.bulkhead.allocation.RelatedPaths.Sharing;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
@@ -64,10 +65,14 @@ public final class RegionRequest {
             EndpointEntry source = topology.findEndpoint(message.getGroupLegSourcesOrDefault(legId, -1));
             isImpossible |= leg == null && source == null;
             PathRecord part = createPart(legId, leg).build();
+            Sharing sharing = message.getIgnoresGroupSrlgs() ? Sharing.NAMED_SRLGS : Sharing.NOTHING;
+            if (message.getSwitchSharingLegIdsList().contains(legId)) {
+                sharing = Sharing.SWITCHES;
+            }
             groupPaths.add(
                     source == null
-                            ? new GroupPath(topology.getOutsideDomain(), 0, part)
-                            : new GroupPath(source.getDomain(), source.getNumber(), part));
+                            ? new GroupPath(topology.getOutsideDomain(), 0, part, sharing)
+                            : new GroupPath(source.getDomain(), source.getNumber(), part, sharing));
         }
         requests = new RequestFactory(
                 demand,

@@ -2,6 +2,7 @@ package io.bulkhead.allocation;
 
 import com.google.common.primitives.Ints;
 import io.bulkhead.allocation.RelatedPaths.GroupPath;
+import io.bulkhead.allocation.RelatedPaths.Sharing;
 import io.bulkhead.protocol.LegCredit;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
@@ -18,8 +19,10 @@ final class RelatedPathRules {
         for (GroupPath path : groupPaths) {
             BitSet links = new BitSet();
             path.record().getRoute().getLinksList().forEach(link -> links.set(link >> 1));
-            result = result.withoutLinks(links)
-                    .withoutSrlgs(Ints.toArray(path.record().getSharedSrlgsList()));
+            result = result.withoutLinks(links);
+            if (path.sharing() != Sharing.NAMED_SRLGS) {
+                result = result.withoutSrlgs(Ints.toArray(path.record().getSharedSrlgsList()));
+            }
         }
         return result;
     }
@@ -43,6 +46,12 @@ final class RelatedPathRules {
         }
         for (GroupPath path : related.groupPaths()) {
             demand.topology().visitLegs(path.sourceDomain(), path.record(), domain, request::addGroupLegIds);
+            if (path.sharing() == Sharing.SWITCHES) {
+                demand.topology()
+                        .visitLegs(path.sourceDomain(), path.record(), domain, request::addSwitchSharingLegIds);
+            } else if (path.sharing() == Sharing.NAMED_SRLGS) {
+                request.setIgnoresGroupSrlgs(true);
+            }
             if (domain == path.sourceDomain() && demand.topology().isRegion(domain)) {
                 request.putGroupLegSources(path.record().getFirstLegId(), path.sourceEndpoint())
                         .putGroupLegSources(path.record().getRoute().getPrefixId(), path.sourceEndpoint());

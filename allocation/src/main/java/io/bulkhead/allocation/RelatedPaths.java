@@ -28,5 +28,21 @@ public record RelatedPaths(List<PathRecord> reversePaths, List<GroupPath> groupP
     }
 
     /** {@code sourceDomain} is the number of the domain that has the path's first leg. */
-    public record GroupPath(int sourceDomain, int sourceEndpoint, PathRecord record) {}
+    public record GroupPath(int sourceDomain, int sourceEndpoint, PathRecord record, Sharing sharing) {
+        public GroupPath(int sourceDomain, int sourceEndpoint, PathRecord record) {
+            this(sourceDomain, sourceEndpoint, record, Sharing.NOTHING);
+        }
+
+        public GroupPath withSharing(Sharing permitted) {
+            return new GroupPath(sourceDomain, sourceEndpoint, record, permitted);
+        }
+    }
+
+    /** What a new path may have in common with a {@link GroupPath}, apart from its own end switches. Never a link. */
+    public enum Sharing {
+        NOTHING,
+        SWITCHES,
+        /** The SRLGs in its record, which a domain on it may have invented. */
+        NAMED_SRLGS
+    }
 }

@@ -55,7 +55,8 @@ final class RequestSolver {
             if (groupLeg == null) {
                 return NO_LEG_AT_ALL;
             }
-            risks.startFlow(true, true, sourceSwitch, destinationSwitch);
+            boolean mayShareSwitches = request.getSwitchSharingLegIdsList().contains(groupLeg.getId());
+            risks.startFlow(!mayShareSwitches, true, sourceSwitch, destinationSwitch);
             fixedRisks = risks.addLegRisks(fixedRisks, groupLeg);
         }
         risks.startFlow(request.getNodeDisjoint(), request.getSrlgDisjoint(), sourceSwitch, destinationSwitch);

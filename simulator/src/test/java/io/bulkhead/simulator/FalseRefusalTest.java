@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
+import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.Fabric;
@@ -22,6 +24,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flows that are refused although they have a compliant path. A failed set-up throws no AssertionError. */
@@ -185,30 +188,25 @@ class FalseRefusalTest {
         return fixture.isForwarding(inner);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void falseSharedSrlgRefusesNoOtherGroupMember() {
-        checkState(putSecondMember(false) == FlowState.INSTALLED);
+    /** A true claim is the same message, so the member cannot show as installed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void falseSharedSrlgDisconnectsNoOtherGroupMember(boolean hasRegion) {
+        assertThat(putSecondMember(false, hasRegion).getState()).isEqualTo(FlowState.INSTALLED);
 
-        assertThat(putSecondMember(true)).isEqualTo(FlowState.INSTALLED);
-    }
+        FlowRecord member = putSecondMember(true, hasRegion);
 
-    /** Both members need the link inside a, and the first can never verify its path. */
-    @Test
-    void memberThatNeedsABlackholeDoesNotBlockItsGroup() {
-        ChainFixture fixture =
-                new ChainFixture(Conditions.FAST, Map.of("a", "all", "b", "all", "e", "all"), "200 a b e");
-        fixture.dropPackets(false, wire -> wire.to().getDomain().equals("b"));
-        fixture.putFlow(fixture.createFlow("a", "e").setDiversityGroup("group").setPriority(6), 300);
-
-        FlowSpec second = fixture.putFlow(fixture.createFlow("a", "a").setDiversityGroup("group"), 2_000);
-
-        assertThat(fixture.isForwarding(second)).isTrue();
+        assertThat(member.getState()).isEqualTo(FlowState.REFUSED);
+        assertThat(member.getRefusal().getReason()).isEqualTo(RefusalReason.NO_DIVERSE_PATH);
     }
 
     /** The first member crosses x, and the second needs the duct. */
-    private static FlowState putSecondMember(boolean claimsDuct) {
-        ChainFixture fixture = new ChainFixture("200 a x e", "400/1000000/duct a c e");
+    private static FlowRecord putSecondMember(boolean claimsDuct, boolean hasRegion) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                hasRegion ? Map.of("x", "middle", "c", "middle") : Map.of(),
+                "200 a x e",
+                "400/1000000/duct a c e");
         if (claimsDuct) {
             fixture.liar.getScript("x").reportFilter = report -> {
                 Report.Builder forged = report.toBuilder();
@@ -222,7 +220,13 @@ class FalseRefusalTest {
         FlowSpec first = fixture.putFlow(createMember(fixture), 1_000);
         checkState(fixture.isRoutedThrough(first, "x"));
         FlowSpec second = fixture.putFlow(createMember(fixture).addExcludeDomains("x"), 5_000);
-        return fixture.getRecord(second).getState();
+        assertThat(fixture.isForwarding(second)).isTrue();
+        assertThat(fixture.getRecord(first).getState()).isEqualTo(FlowState.INSTALLED);
+        FlowRecord record = fixture.getRecord(second);
+
+        fixture.deleteFlow(first, 5_000);
+        assertThat(fixture.getRecord(second).getState()).isEqualTo(FlowState.INSTALLED);
+        return record;
     }
 
     private static FlowSpec.Builder createMember(ChainFixture fixture) {

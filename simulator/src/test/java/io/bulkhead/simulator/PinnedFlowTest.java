@@ -321,7 +321,6 @@ class PinnedFlowTest {
 
     /** Release 0.3.0 also recorded the neighbours of a lost path from before a join. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void pairFromAnEarlierReleaseDoesNotLetMembersShareALink() {
         checkState(countInstalledMembersOnOneLink(false) == 1);
 

@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains, diversity groups and pinned flows beside paths that their group does not know, or knows only in part. */
 class UntracedPathTest {
@@ -235,7 +234,6 @@ class UntracedPathTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void memberLeavesASharedSrlgAfterAFailoverDuringItsRepair() {
         assertMemberLeavesSharedSrlg(true);
     }
@@ -297,13 +295,11 @@ class UntracedPathTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void pinnedMemberGetsAPathWhileTheSourceOfAnotherIsAbsent() {
         assertThat(isMemberForwardingAfterRestore(true, true)).isTrue();
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void newMemberGetsAPathWhileTheSourceOfAnotherIsAbsent() {
         assertThat(isMemberForwardingAfterRestore(false, true)).isTrue();
     }

@@ -184,6 +184,9 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
                 Objects.requireNonNull(histories.get(record.getSpec().getId()));
         history.addRecord(record);
         statuses.checkRecord(history, record);
+        if (!record.getSpec().getDiversityGroup().isEmpty()) {
+            FlowRuleChecks.checkGroups(monitors.values());
+        }
     }
 
     void checkSettledRecords(boolean allowsEndedLoss) {

@@ -19,18 +19,27 @@ import java.util.Set;
 
 /** The invariants of {@code bidirectional} and {@code diversity_group}, on the paths that the switches' tables give. */
 final class FlowRuleChecks {
-    private record MemberPath(String flowId, String group, Walk walk) {}
+    private static final String SRLG_PREFIX = "srlg ";
+
+    private record MemberPath(String flowId, String group, Walk walk, boolean isRegular) {
+        MemberPath(FlowMonitor monitor, String group, Walk walk) {
+            this(monitor.history.flowId, group, walk, monitor.history.wasShownAsRegular(walk.version()));
+        }
+    }
 
     private FlowRuleChecks() {}
 
-    /** At every instant, healthy paths of two members share no link or SRLG, and no switch but an end switch. */
+    /**
+     * At every instant, healthy paths of two members share no link, and no switch but an end switch. They share an SRLG only
+     * if one is provisional, which is checked as soon as the operator has seen both.
+     */
     static void checkGroups(Collection<FlowMonitor> monitors) {
         List<MemberPath> paths = new ArrayList<>();
         for (FlowMonitor monitor : monitors) {
             for (Walk walk : monitor.getWalks()) {
                 String group = monitor.getGroup(walk);
                 if (!group.isEmpty()) {
-                    paths.add(new MemberPath(monitor.history.flowId, group, walk));
+                    paths.add(new MemberPath(monitor, group, walk));
                 }
             }
         }
@@ -44,7 +53,7 @@ final class FlowRuleChecks {
             String group = getLatestGroup(monitor);
             for (Walk walk : monitor.getWalks()) {
                 if (!group.isEmpty() && !walk.crossesCompromisedDomain()) {
-                    paths.add(new MemberPath(monitor.history.flowId, group, walk));
+                    paths.add(new MemberPath(monitor, group, walk));
                 }
             }
         }
@@ -57,11 +66,16 @@ final class FlowRuleChecks {
             for (MemberPath second : paths.subList(0, index)) {
                 if (first.group.equals(second.group)
                         && !first.flowId.equals(second.flowId)
-                        && !Collections.disjoint(collectTransitRisks(first.walk), collectTransitRisks(second.walk))) {
+                        && shareRisk(first, second)) {
                     throw new Violation(GROUP_DIVERSITY, first + " shares a risk with " + second);
                 }
             }
         }
+    }
+
+    private static boolean shareRisk(MemberPath first, MemberPath second) {
+        return Sets.intersection(collectTransitRisks(first.walk), collectTransitRisks(second.walk)).stream()
+                .anyMatch(risk -> !risk.startsWith(SRLG_PREFIX) || (first.isRegular && second.isRegular));
     }
 
     /**
@@ -125,7 +139,7 @@ final class FlowRuleChecks {
 
     private static Set<String> collectRisks(Wire wire) {
         Set<String> risks = Sets.newHashSet("link " + wire.link().id(), getSwitchRisk(wire.to()));
-        wire.link().srlgs().forEach(srlg -> risks.add("srlg " + srlg));
+        wire.link().srlgs().forEach(srlg -> risks.add(SRLG_PREFIX + srlg));
         return risks;
     }
 

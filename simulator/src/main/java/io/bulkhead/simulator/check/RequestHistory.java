@@ -6,9 +6,12 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.simulator.network.FlowKey;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,7 @@ final class RequestHistory {
 
     private final List<Request> requests = new ArrayList<>();
     private int acknowledgedCount;
+    private final Set<Long> regularVersions = new HashSet<>();
     private long publishedRevision;
     private long installedRevision;
 
@@ -52,6 +56,11 @@ final class RequestHistory {
         requests.get(acknowledgedCount++).revision = outcome.getRevision();
     }
 
+    /** Returns whether the operator was ever shown {@code version} as installed, or as a path that meets the flow's rules. */
+    boolean wasShownAsRegular(long version) {
+        return regularVersions.contains(version);
+    }
+
     void addRecord(FlowRecord record) {
         if (record.getRevision() < publishedRevision) {
             throw new Violation(
@@ -60,6 +69,14 @@ final class RequestHistory {
                             .formatted(flowId, publishedRevision, record.getRevision()));
         }
         publishedRevision = record.getRevision();
+        for (PathRecord path : record.getPathsList()) {
+            long version = path.getVersion();
+            if (record.getState() == FlowState.INSTALLED
+                    || !(record.getProvisionalVersionsList().contains(version)
+                            || record.getInvalidVersionsList().contains(version))) {
+                regularVersions.add(version);
+            }
+        }
         if (record.getState() == FlowState.INSTALLED) {
             installedRevision = record.getRevision();
         }

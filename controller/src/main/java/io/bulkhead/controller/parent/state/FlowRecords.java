@@ -51,11 +51,14 @@ public final class FlowRecords {
                 .setOfferedRevision(direction.offeredRevision);
         for (Path path : direction.livePaths) {
             record.addPaths(path.getRecord());
-            if (path.getValidity() != Validity.VALID) {
+            if (path.getValidity().compareTo(Validity.PROVISIONAL) > 0) {
                 record.addInvalidVersions(path.version);
             }
         }
         for (Path path : direction.heldPaths) {
+            if (path.getValidity() == Validity.PROVISIONAL) {
+                record.addProvisionalVersions(path.version);
+            }
             if (path.getState() == PathState.OFFERED) {
                 record.addOfferedPaths(path.getRecord());
             } else if (path.getState() == PathState.BROKEN) {

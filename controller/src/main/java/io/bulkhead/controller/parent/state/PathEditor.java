@@ -58,6 +58,11 @@ public final class PathEditor {
         }
         restorePaths(direction, record.getOfferedPathsList(), PathState.OFFERED, nowNs);
         restorePaths(direction, record.getBrokenPathsList(), PathState.BROKEN, nowNs);
+        for (Path path : direction.heldPaths) {
+            if (record.getProvisionalVersionsList().contains(path.version)) {
+                path.setValidity(Validity.PROVISIONAL);
+            }
+        }
         if (direction.epoch > 0) {
             // Until the source's Hello shows whether it has the last commit.
             enterState(direction, IngressState.COMMITTING);

@@ -59,7 +59,7 @@ public final class PinnedPaths {
                 .sum();
     }
 
-    /** Leaves out the group's paths that existed beside {@code lostPath}: it may cross the switch of a later member's endpoint. */
+    /** {@code lostPath} may share switches with the paths that it existed beside: it may cross a later member's end switch. */
     public static RelatedPaths getRelatedPaths(Flow flow, PathRecord lostPath) {
         RelatedPaths related = FlowRules.getRelatedPaths(flow);
         Set<Long> pairIds = new HashSet<>();
@@ -69,13 +69,18 @@ public final class PinnedPaths {
         return new RelatedPaths(
                 related.reversePaths(),
                 related.groupPaths().stream()
-                        .filter(path -> !pairIds.contains(computePairId(lostPath, path.record())))
+                        .map(path -> pairIds.contains(computePairId(lostPath, path.record()))
+                                ? path.withSharing(RelatedPaths.Sharing.SWITCHES)
+                                : path)
                         .toList());
     }
 
-    /** Returns the live paths that every direction has. */
+    /** Returns the live paths that every direction has. A provisional one is negotiated again, as if it were lost. */
     public static List<Path> listWholePaths(Flow flow) {
-        return flow.reverse == null ? flow.livePaths : FlowRules.findCommonPaths(flow, flow.reverse);
+        return (flow.reverse == null ? flow.livePaths : FlowRules.findCommonPaths(flow, flow.reverse))
+                .stream()
+                        .filter(path -> path.getValidity() != Validity.PROVISIONAL)
+                        .toList();
     }
 
     /**

@@ -141,6 +141,12 @@ final class FlowTask implements Flow.Attachment {
         return resumeNs != NOT_POSTPONED || (demand != null && demand.isRefused() && demand.generation == generation);
     }
 
+    /** Returns a child that has yet to describe the paths of a direction of {@code flow}. */
+    static @Nullable Child findUnsurveyedChild(Flow flow) {
+        Child child = of(flow).unsurveyedChild;
+        return child != null || flow.getReverse() == null ? child : of(flow.getReverse()).unsurveyedChild;
+    }
+
     boolean isQueued() {
         return demand != null && demand.isQueued();
     }

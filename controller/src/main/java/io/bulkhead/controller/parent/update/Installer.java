@@ -8,6 +8,7 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PathRecord;
@@ -64,6 +65,9 @@ final class Installer implements RouteVerifier.Listener<Update> {
         update.survivor = agreed.keepsSurvivor() ? update.survivor : null;
 
         update.newPaths = createPaths(update, agreed, nowNs);
+        if (update.isProvisional) {
+            update.newPaths.forEach(path -> context.paths.setValidity(path, Validity.PROVISIONAL));
+        }
         update.enterPhase(Update.Phase.PREPARING, nowNs);
         update.minProofNs = nowNs - MAX_PROOF_AGE_NS;
         for (Flow direction : update.flow.getDirections()) {

@@ -48,7 +48,7 @@ public final class Mover {
 
     /** Returns whether the flow was placed for its revision, nothing else is changing its paths, and those of its group are known. */
     public static boolean isMovable(Flow flow) {
-        return flow.wasPlaced() && isIdle(flow) && !Reconciler.hasUnknownMember(flow);
+        return flow.wasPlaced() && isIdle(flow) && !GroupMembers.hasUnknownMember(flow);
     }
 
     /** Returns whether this group may change the flow's paths, and nothing else is changing them. */

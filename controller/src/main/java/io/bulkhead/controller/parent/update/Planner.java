@@ -189,11 +189,8 @@ final class Planner implements Allocator.Listener<FlowDemand> {
                 update.restoration == null ? update.avoidance.getAvoidedCrossings() : List.of(),
                 FlowRules.canKeepReservations(flow));
         Negotiation negotiation = new Negotiation(
-                move == null ? update.spec : move.spec,
-                options,
-                update.restoration == null
-                        ? FlowRules.getRelatedPaths(flow)
-                        : PinnedPaths.getRelatedPaths(flow, update.restoration.lostPath()));
+                move == null ? update.spec : move.spec, options, GroupMembers.selectRelatedPaths(update));
+        update.isProvisional = update.ignoresGroupSrlgs || GroupMembers.hasUnknownMember(flow);
         negotiation.assumePremises(update.relief.shortage());
         negotiation.requestConditions();
         TopologyView outsideView = context.parent.network().findOutsideView();
@@ -379,6 +376,11 @@ final class Planner implements Allocator.Listener<FlowDemand> {
         } else if (maySeekSinglePath(update)) {
             refusals.publishRefusal(flow, refused.refusal());
             update.isSinglePath = true;
+            update.avoidance.reset();
+            beginNegotiation(update);
+        } else if (GroupMembers.mayIgnoreSrlgs(update)) {
+            refusals.publishRefusal(flow, refused.refusal());
+            update.ignoresGroupSrlgs = true;
             update.avoidance.reset();
             beginNegotiation(update);
         } else {

@@ -6,7 +6,6 @@ import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
-import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.FlowState;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Compares a flow with its request, and starts whatever comes next for it. */
 final class Reconciler {
@@ -38,14 +36,11 @@ final class Reconciler {
     private final Refusals refusals;
     private final HealthTracker health;
     private final UnknownPaths unknownPaths;
-    private final PathValidator validator;
+    private final GroupMembers members;
     private final DelayQueue<Wait> waits;
 
     /** Deletes that their ingress has not confirmed in time. */
     private final Set<Flow> overdueDeletes = new ObjectLinkedOpenHashSet<>();
-
-    /** Members of a diversity group that are being repaired while the paths of another are unknown. */
-    private final Set<Flow> unverifiedMembers = new ObjectLinkedOpenHashSet<>();
 
     Reconciler(
             EngineContext context,
@@ -62,7 +57,7 @@ final class Reconciler {
         this.retirer = retirer;
         this.refusals = refusals;
         this.health = health;
-        validator = new PathValidator(context);
+        members = new GroupMembers(context);
         unknownPaths = new UnknownPaths(context, committer);
         waits = new DelayQueue<>(context.settings.endpointTimeoutNs());
     }
@@ -82,10 +77,7 @@ final class Reconciler {
         if (flow.getGroup() != null && flow.getGroup().detectReleasedPath()) {
             context.schedule.retryMembers(flow.getGroup());
         }
-        if (!task.waitingMembers.isEmpty() && findAwaitedChild(flow) == null) {
-            task.waitingMembers.forEach(context.schedule::scheduleFlow);
-            task.waitingMembers = List.of();
-        }
+        members.wakeWaitingMembers(flow);
         if (task.update != null) {
             return;
         }
@@ -112,7 +104,6 @@ final class Reconciler {
 
     private Need advanceFlow(Flow flow, FlowTask task, long nowNs) {
         if (flow.isDeleteRequested()) {
-            unverifiedMembers.remove(flow);
             if (flow.getState() != FlowState.DELETED) {
                 flow.getDirections().forEach(committer::sendRemoval);
                 waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
@@ -121,7 +112,7 @@ final class Reconciler {
             }
             return Need.NONE;
         }
-        if (findUnsurveyedChild(flow) != null) {
+        if (FlowTask.findUnsurveyedChild(flow) != null) {
             waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
             return Need.NONE;
         }
@@ -129,23 +120,13 @@ final class Reconciler {
             alignDirections(flow, task);
         }
         unknownPaths.withdrawIfDue(flow, nowNs);
-        if (flow.isCompliant() && unverifiedMembers.remove(flow)) {
-            invalidatePaths(flow);
-        }
         if (flow.isCompliant()) {
             task.compliantSinceNs = nowNs;
             task.hasLostUpdateToRequest = false;
             task.demandedNs = FlowTask.NOT_DEMANDED;
             context.timeline.recordPhase(flow, RerouteTimeline.Phase.COMMITTED, nowNs);
             context.log.publishState(flow, FlowState.INSTALLED, null);
-            boolean needsMove = leaveImpairedPaths(flow, task);
-            if (!needsMove || awaitMembers(flow) == null) {
-                return needsMove ? Need.UPDATE : Need.NONE;
-            }
-            if (needsRepair(flow)) {
-                invalidatePaths(flow);
-            }
-            return Need.NONE;
+            return leaveImpairedPaths(flow, task) && !members.mustWait(flow) ? Need.UPDATE : Need.NONE;
         }
         if (!flow.isRoutedHere() || (flow.hasInvalidPath() && withdrawOverbookedPaths(flow, task))) {
             return Need.NONE;
@@ -157,23 +138,15 @@ final class Reconciler {
                     flow.getCause() == ChangeCause.PATH_FAILURE && !flow.isDelegated() && task.keptPaths == null;
             return isRepairLater ? Need.CAPACITY : Need.NONE;
         }
-        if (awaitMembers(flow) != null) {
-            if (!needsRepair(flow)) {
-                waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
-                return Need.NONE;
-            }
-            unverifiedMembers.add(flow);
+        if (members.mustWait(flow)) {
+            waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
+            return Need.NONE;
         }
         if (PinnedPaths.isPinned(flow) && task.findMove() == null) {
             refusals.publishPinned(flow);
             return PinnedPaths.listLostPaths(flow).isEmpty() ? Need.NONE : Need.UPDATE;
         }
         return Need.UPDATE;
-    }
-
-    /** The paths go on forwarding, and are replaced once those of the other members of the flow's group are known. */
-    private void invalidatePaths(Flow member) {
-        member.getPaths().forEach(path -> validator.invalidatePath(path, Validity.NONCOMPLIANT));
     }
 
     private void queueFlow(Flow flow, FlowTask task, long nowNs) {
@@ -236,59 +209,6 @@ final class Reconciler {
         return isDue;
     }
 
-    private static @Nullable Child findUnsurveyedChild(Flow flow) {
-        Child child = FlowTask.of(flow).unsurveyedChild;
-        return child != null || flow.getReverse() == null ? child : FlowTask.of(flow.getReverse()).unsurveyedChild;
-    }
-
-    /** Returns a child that has yet to describe a path of {@code member}, or its SRLGs, after a loss of state. */
-    private @Nullable Child findAwaitedChild(Flow member) {
-        if (member.isDeleteRequested()) {
-            return null;
-        }
-        Path uninspected = findUninspectedPath(member);
-        return uninspected == null ? findUnsurveyedChild(member) : context.children.getSource(uninspected.direction);
-    }
-
-    /** Returns whether another member of the group of {@code flow} has paths that it cannot avoid yet. */
-    static boolean hasUnknownMember(Flow flow) {
-        return flow.getGroup() != null
-                && flow.getGroup().getMembers().stream()
-                        .anyMatch(member -> member != flow
-                                && !member.isDeleteRequested()
-                                && (findUninspectedPath(member) != null || findUnsurveyedChild(member) != null));
-    }
-
-    private static @Nullable Path findUninspectedPath(Flow member) {
-        return FlowTask.of(member).uninspectedPaths.stream()
-                .filter(path -> path.getState() == PathState.LIVE)
-                .findFirst()
-                .orElse(null);
-    }
-
-    /** Has {@code flow} wait for a member of its group whose paths it cannot avoid yet, and returns the child that is to describe them. */
-    private @Nullable Child awaitMembers(Flow flow) {
-        List<Flow> members =
-                flow.getGroup() == null ? List.of() : flow.getGroup().getMembers();
-        for (Flow member : members) {
-            Child child = member == flow ? null : findAwaitedChild(member);
-            if (child != null) {
-                FlowTask.of(member).waitingMembers = members;
-                return child;
-            }
-        }
-        return null;
-    }
-
-    /** Returns whether {@code flow} has had paths and has no working one. A pinned flow could not leave a provisional path. */
-    private static boolean needsRepair(Flow flow) {
-        return flow.getPathsRevision() != 0
-                && !flow.getSpec().getPinned()
-                && flow.getDirections().stream()
-                        .anyMatch(direction ->
-                                direction.getPaths().stream().allMatch(path -> path.findImpairment() != null));
-    }
-
     private static boolean isAwaitingSource(Flow flow) {
         boolean isRefusedByDomain = flow.getOfferedRevision() == flow.getRevision() && flow.isRefusedByDomain();
         return flow.findAwaitedDirection() != null
@@ -318,7 +238,9 @@ final class Reconciler {
         boolean isUnchanged = !StateRecovery.isSuperseded(flow)
                 && FlowTask.of(flow).generation == wait.generation()
                 && flow.getEpoch() == wait.epoch();
-        Child unsurveyed = findUnsurveyedChild(flow) != null ? findUnsurveyedChild(flow) : awaitMembers(flow);
+        Child unsurveyed = FlowTask.findUnsurveyedChild(flow) != null
+                ? FlowTask.findUnsurveyedChild(flow)
+                : members.awaitMembers(flow);
         if (isUnchanged && !flow.isCompliant() && unsurveyed != null) {
             refusals.publishUnavailable(flow, unsurveyed, "has not described its paths since a loss of state");
         } else if (isUnchanged && !flow.isCompliant() && isAwaitingSource(flow)) {

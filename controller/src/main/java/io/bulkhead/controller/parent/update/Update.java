@@ -10,6 +10,7 @@ import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
+import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.FlowSpec;
 import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -63,6 +64,12 @@ final class Update {
 
     /** Seeks one path for a disconnected flow that has no diverse pair. */
     boolean isSinglePath;
+
+    /** The flow has no working path, and has found none that avoids the SRLGs of its group's other members. */
+    boolean ignoresGroupSrlgs;
+
+    /** Its paths will be {@link Validity#PROVISIONAL}. */
+    boolean isProvisional;
 
     @Nullable
     Path survivor;
