@@ -1,4 +1,4 @@
-# A liar's false shared SRLG gets another member of a diversity group refused (open)
+# A liar's false shared SRLG gets another member of a diversity group refused
 
 - **Found by** the design of [diversity groups](flow-rules.md).
 - **Symptom:** x names a duct on the first member's leg. The second member, which does not cross x and needs the duct, is refused.
@@ -11,3 +11,5 @@
   The earlier member was refused, and both forwarded through the duct. Lost diversity in plain use is worse than a refusal that needs a liar.
 - **Rejected, not run:** dropping the claim would lose diversity silently under an old contract. Rejecting the leg would move the first member into the duct, and refuse the second all the same.
 - **Test:** `FalseRefusalTest.falseSharedSrlgRefusesNoOtherGroupMember`, expected to fail.
+
+The remaining cases are fixed in 0.5.0: see [Provisional paths](provisional-paths.md).

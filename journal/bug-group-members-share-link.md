@@ -13,3 +13,5 @@ neighbour, although it had not been placed for the group.
 **Cost.** None.
 
 **Test.** `PinnedFlowTest.pathFromBeforeAJoinDoesNotLetMembersShareALink`.
+
+The remaining cases are fixed in 0.5.0: see [Provisional paths](provisional-paths.md).

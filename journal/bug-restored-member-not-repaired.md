@@ -15,3 +15,5 @@ The pinned member does not even return to its own repaired link. These tests are
 `newMemberGetsAPathWhileTheSourceOfAnotherIsAbsent` and `memberLeavesASharedSrlgAfterAFailoverDuringItsRepair`.
 
 **Test.** `UntracedPathTest.memberIsRepairedWhileTheSourceOfAnotherIsAbsent`.
+
+The remaining cases are fixed in 0.5.0: see [Provisional paths](provisional-paths.md).
