@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.EndpointEntry;
@@ -188,11 +189,13 @@ final class SimulatedNetwork {
                         avoidedDomains,
                         new BitSet()),
                 relatedPaths);
-        Holds holds = new Holds(spec.getBandwidthKbps(), spec.getBidirectional());
+        Holds holds = new Holds(spec);
         int roundCount = 0;
         Step step = advanceNegotiation(negotiation);
         for (; step instanceof Step.Ask ask; roundCount++) {
-            holds.applyAsk(ask, negotiation);
+            assertThat(holds.tryHoldLinks(ask, heldPaths)).as("links fit").isTrue();
+            holds.releaseLegs(ask);
+            holds.answerRequests(ask, negotiation);
             step = advanceNegotiation(negotiation);
         }
         List<Long> heldLegIds = holds.releaseAll();
@@ -298,29 +301,51 @@ final class SimulatedNetwork {
     }
 
     /** What the parent and the domains hold for one negotiation. */
-    private final class Holds {
+    final class Holds {
         private final long bandwidthKbps;
         private final boolean isBidirectional;
         private final Map<Integer, List<Leg>> legsByDomain = new HashMap<>();
         private int[] links = {};
 
-        Holds(long bandwidthKbps, boolean isBidirectional) {
-            this.isBidirectional = isBidirectional;
-            this.bandwidthKbps = bandwidthKbps;
+        Holds(FlowSpec spec) {
+            isBidirectional = spec.getBidirectional();
+            bandwidthKbps = spec.getBandwidthKbps();
         }
 
-        void applyAsk(Step.Ask ask, Negotiation negotiation) {
-            replaceLinks(Arrays.stream(ask.directedLinks())
-                    .flatMap(link -> isBidirectional ? IntStream.of(link, link ^ 1) : IntStream.of(link))
-                    .toArray());
+        /** Returns false, and keeps the earlier links, if one has no room. A bidirectional flow is not checked. */
+        boolean tryHoldLinks(Step.Ask ask, List<FlatPath> heldPaths) {
+            for (int link : ask.directedLinks()) {
+                if (boundaryResidualsKbps[link] < bandwidthKbps
+                        && !isBidirectional
+                        && !Ints.contains(links, link)
+                        && heldPaths.stream()
+                                .noneMatch(path ->
+                                        path.record().getRoute().getLinksList().contains(link))) {
+                    return false;
+                }
+            }
+            replaceLinks(
+                    isBidirectional
+                            ? Arrays.stream(ask.directedLinks())
+                                    .flatMap(link -> IntStream.of(link, link ^ 1))
+                                    .toArray()
+                            : ask.directedLinks());
+            return true;
+        }
+
+        /** Releases the legs that {@code ask} replaces or no longer needs. */
+        void releaseLegs(Step.Ask ask) {
+            ask.requests().forEach(request -> replaceLegs(request.domain(), List.of()));
             for (int domain : List.copyOf(legsByDomain.keySet())) {
                 if (!ask.domains().get(domain)) {
                     replaceLegs(domain, List.of());
                 }
             }
+        }
+
+        void answerRequests(Step.Ask ask, Negotiation negotiation) {
             for (Step.DomainRequest request : ask.requests()) {
                 SimulatedDomain domain = domains.get(request.domain());
-                replaceLegs(request.domain(), List.of());
                 LegOffer offer = domain.router.answerRequest(request.request(), null, null, domain.legs::get);
                 List<Leg> legs = Lists.newArrayList(Iterables.concat(offer.legs(), offer.reverseLegs()));
                 legs.forEach(leg -> domain.legs.put(leg.getId(), leg));
@@ -339,9 +364,13 @@ final class SimulatedNetwork {
         }
 
         private void replaceLinks(int[] newLinks) {
-            Arrays.stream(links).forEach(link -> boundaryResidualsKbps[link] += bandwidthKbps);
+            for (int link : links) {
+                boundaryResidualsKbps[link] += bandwidthKbps;
+            }
             links = newLinks;
-            Arrays.stream(links).forEach(link -> boundaryResidualsKbps[link] -= bandwidthKbps);
+            for (int link : links) {
+                boundaryResidualsKbps[link] -= bandwidthKbps;
+            }
         }
 
         private void replaceLegs(int domain, List<Leg> newLegs) {

@@ -1,0 +1,204 @@
+package io.bulkhead.allocation;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.bulkhead.allocation.SimulatedNetwork.Outcome;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.protocol.PathRecord;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Allocates many flows at once over a {@link SimulatedNetwork}. In each round the parent searches all of them in rank order, and
+ * then the domains answer. It revokes no hold.
+ */
+final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Flow> {
+    private static final Comparator<Flow> RANK_ORDER = Comparator.comparing((Flow flow) -> flow.hasSurvivor)
+            .thenComparingInt(flow -> -flow.priority)
+            .thenComparingInt(flow -> flow.bandwidthKbps)
+            .thenComparingInt(flow -> flow.index);
+
+    static final class Flow {
+        final int index;
+        final FlowSpec spec;
+        final int priority;
+        final int bandwidthKbps;
+        List<FlatPath> paths = List.of();
+
+        @Nullable
+        Refusal refusal;
+
+        int roundCount;
+        private boolean hasSurvivor;
+        private Negotiation negotiation;
+        private SimulatedNetwork.Holds holds;
+        private Step step;
+
+        Flow(int index, FlowSpec spec) {
+            this.index = index;
+            this.spec = spec;
+            priority = spec.getPriority();
+            bandwidthKbps = spec.getBandwidthKbps();
+        }
+    }
+
+    final List<Flow> flows = new ArrayList<>();
+
+    /** Of the latest allocation: the time of the parent in each round, by {@link #clock}. */
+    final List<Long> roundTimesNs = new ArrayList<>();
+
+    LongSupplier clock = System::nanoTime;
+    long requestCount;
+    long nodeCount;
+
+    private final SimulatedNetwork simulation;
+    private final BlockSearch<Flow> search;
+    private final PriorityQueue<Flow> contended = new PriorityQueue<>(RANK_ORDER);
+    private final List<Flow> advanced = new ArrayList<>();
+    private List<Flow> pending = List.of();
+    private int pendingIndex;
+
+    LockstepAllocator(SimulatedNetwork simulation, List<FlowSpec> specs, UnaryOperator<Runnable> forkTask) {
+        this.simulation = simulation;
+        search = new BlockSearch<>(this, forkTask);
+        specs.forEach(spec -> flows.add(new Flow(flows.size(), spec)));
+    }
+
+    /** Releases the paths over failed links, and returns their flows. */
+    List<Flow> releaseBrokenPaths() {
+        List<Flow> affected = new ArrayList<>();
+        for (Flow flow : flows) {
+            List<FlatPath> survivors = flow.paths.stream()
+                    .filter(path -> path.links().stream().noneMatch(link -> simulation.failedLinks.get(link >> 1)))
+                    .toList();
+            if (survivors.size() < flow.paths.size()) {
+                setPaths(flow, survivors);
+                affected.add(flow);
+            }
+        }
+        return affected;
+    }
+
+    /** A refusal may rest on holds that were later released. */
+    void retryRefusals(List<Flow> demands) {
+        allocateFlows(listRefused(demands));
+    }
+
+    static List<Flow> listRefused(List<Flow> demands) {
+        return demands.stream().filter(flow -> flow.refusal != null).toList();
+    }
+
+    void allocateFlows(List<Flow> demands) {
+        roundTimesNs.clear();
+        requestCount = 0;
+        nodeCount = 0;
+        demands.forEach(flow -> flow.hasSurvivor = !flow.paths.isEmpty());
+        pending = new ArrayList<>(demands);
+        pending.sort(RANK_ORDER);
+        pending.removeIf(this::placeLocally);
+        simulation.getView();
+        while (!pending.isEmpty()) {
+            long startNs = clock.getAsLong();
+            pendingIndex = 0;
+            search.runSearches(Integer.MAX_VALUE);
+            roundTimesNs.add(clock.getAsLong() - startNs);
+            answerRound();
+        }
+    }
+
+    private boolean placeLocally(Flow flow) {
+        flow.roundCount = 0;
+        flow.refusal = null;
+        flow.negotiation = null;
+        flow.holds = simulation.new Holds(flow.spec);
+        Outcome local = simulation.routeLocally(flow.spec, flow.paths, Iterables.getFirst(flow.paths, null));
+        if (local == null || local.refusal() != null) {
+            return false;
+        }
+        setPaths(flow, local.paths());
+        return true;
+    }
+
+    private void answerRound() {
+        advanced.sort(RANK_ORDER);
+        pending = new ArrayList<>();
+        for (Flow flow : advanced) {
+            if (flow.step instanceof Step.Ask ask) {
+                flow.holds.releaseLegs(ask);
+                pending.add(flow);
+            } else {
+                finishFlow(flow);
+            }
+        }
+        advanced.clear();
+        for (Flow flow : pending) {
+            flow.roundCount++;
+            requestCount += ((Step.Ask) flow.step).requests().size();
+            flow.holds.answerRequests((Step.Ask) flow.step, flow.negotiation);
+        }
+    }
+
+    private void finishFlow(Flow flow) {
+        flow.holds.releaseAll();
+        if (flow.step instanceof Step.Agreed agreed) {
+            List<FlatPath> paths = new ArrayList<>(agreed.keepsSurvivor() ? flow.paths : List.of());
+            agreed.newPaths().forEach(record -> paths.add(simulation.flattenPath(flow.spec, record)));
+            setPaths(flow, paths);
+        } else {
+            flow.refusal = ((Step.Refused) flow.step).refusal();
+        }
+        flow.negotiation = null;
+        flow.step = null;
+    }
+
+    private void setPaths(Flow flow, List<FlatPath> paths) {
+        flow.paths.forEach(path -> simulation.applyReservation(flow.spec, path, -1));
+        flow.paths = paths;
+        paths.forEach(path -> simulation.applyReservation(flow.spec, path, 1));
+    }
+
+    @Override
+    public List<Flow> pollDemands(int maxCount) {
+        List<Flow> block = new ArrayList<>(maxCount);
+        while (block.size() < maxCount && (!contended.isEmpty() || pendingIndex < pending.size())) {
+            block.add(contended.isEmpty() ? pending.get(pendingIndex++) : contended.remove());
+        }
+        return block;
+    }
+
+    @Override
+    public ToIntFunction<Flow> createSearcher(List<Flow> block) {
+        TopologyView view = simulation.getView();
+        long[] residualsKbps = simulation.boundaryResidualsKbps.clone();
+        return flow -> {
+            if (flow.negotiation == null) {
+                List<PathRecord> held = List.copyOf(Lists.transform(flow.paths, FlatPath::record));
+                flow.negotiation = new Negotiation(
+                        flow.spec,
+                        new Negotiation.Options(held, Iterables.getFirst(held, null), false, NO_BITS, NO_BITS));
+            }
+            flow.step = flow.negotiation.advance(view, residualsKbps);
+            return flow.negotiation.getLastNodeCount();
+        };
+    }
+
+    private static final BitSet NO_BITS = new BitSet();
+
+    @Override
+    public void admitDemand(Flow flow) {
+        nodeCount += flow.negotiation.getLastNodeCount();
+        if (flow.step instanceof Step.Ask ask && !flow.holds.tryHoldLinks(ask, flow.paths)) {
+            contended.add(flow);
+        } else {
+            advanced.add(flow);
+        }
+    }
+}
