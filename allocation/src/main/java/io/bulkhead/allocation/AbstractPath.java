@@ -1,11 +1,17 @@
 package io.bulkhead.allocation;
 
+import com.google.common.primitives.Ints;
+import io.bulkhead.allocation.LinkSearch.End;
+import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.IntSets;
 import io.bulkhead.routing.Terminal;
+import java.util.Arrays;
 
 /** A path over virtual big switches: one leg, then a boundary link and a leg for each further visit to a domain. */
 final class AbstractPath {
-    private final Demand demand;
+    private final BoundaryTopology topology;
+    final End source;
+    final End destination;
 
     /** Directed boundary links. */
     final int[] links;
@@ -15,8 +21,11 @@ final class AbstractPath {
 
     final int latencyUs;
 
-    AbstractPath(Demand demand, int[] links, int[] legLatenciesUs, int latencyUs) {
-        this.demand = demand;
+    AbstractPath(
+            BoundaryTopology topology, End source, End destination, int[] links, int[] legLatenciesUs, int latencyUs) {
+        this.topology = topology;
+        this.source = source;
+        this.destination = destination;
         this.links = links;
         this.legLatenciesUs = legLatenciesUs;
         this.latencyUs = latencyUs;
@@ -27,31 +36,39 @@ final class AbstractPath {
     }
 
     int getDomain(int leg) {
-        return leg == 0 ? demand.sourceDomain() : demand.topology().getToDomain(links[leg - 1]);
+        return leg == 0 ? source.domain() : topology.getToDomain(links[leg - 1]);
     }
 
     int getEntryIndex(int leg) {
-        return leg == 0 ? demand.getEndpointIndex(getDomain(leg)) : demand.topology().exitIndexes[links[leg - 1] ^ 1];
+        return leg == 0 ? topology.exits[getDomain(leg)].length : topology.exitIndexes[links[leg - 1] ^ 1];
     }
 
     int getExitIndex(int leg) {
-        return leg == links.length
-                ? demand.getEndpointIndex(getDomain(leg))
-                : demand.topology().exitIndexes[links[leg]];
+        return leg == links.length ? topology.exits[getDomain(leg)].length : topology.exitIndexes[links[leg]];
     }
 
-    int getCell(int leg) {
-        return demand.getCell(getDomain(leg), getEntryIndex(leg), getExitIndex(leg));
+    /** Returns whether {@code leg} has the same terminals as {@code otherLeg} of {@code other}, in the same domain. */
+    boolean hasSameTerminals(int leg, AbstractPath other, int otherLeg) {
+        return getEntryIndex(leg) == other.getEntryIndex(otherLeg) && getExitIndex(leg) == other.getExitIndex(otherLeg);
+    }
+
+    /** This must end in a region's outside domain, and {@code next} start there. */
+    AbstractPath appendPath(AbstractPath next) {
+        return new AbstractPath(
+                topology,
+                source,
+                next.destination,
+                Ints.concat(links, next.links),
+                Ints.concat(Arrays.copyOf(legLatenciesUs, links.length), next.legLatenciesUs),
+                latencyUs + next.latencyUs);
     }
 
     int getEntryTerminal(int leg) {
-        return leg == 0 ? Terminal.ofEndpoint(demand.sourceEndpoint()) : Terminal.ofPort(links[leg - 1] >> 1);
+        return leg == 0 ? Terminal.ofEndpoint(source.endpoint()) : Terminal.ofPort(links[leg - 1] >> 1);
     }
 
     int getExitTerminal(int leg) {
-        return leg == links.length
-                ? Terminal.ofEndpoint(demand.destinationEndpoint())
-                : Terminal.ofPort(links[leg] >> 1);
+        return leg == links.length ? Terminal.ofEndpoint(destination.endpoint()) : Terminal.ofPort(links[leg] >> 1);
     }
 
     /** Returns the indexes of the legs in {@code domain}. */
@@ -78,7 +95,7 @@ final class AbstractPath {
     int[] getBoundarySrlgs() {
         int[] srlgs = IntSets.EMPTY;
         for (int link : links) {
-            srlgs = IntSets.union(srlgs, demand.topology().linkSrlgs[link >> 1]);
+            srlgs = IntSets.union(srlgs, topology.linkSrlgs[link >> 1]);
         }
         return srlgs;
     }

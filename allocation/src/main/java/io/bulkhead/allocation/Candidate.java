@@ -252,6 +252,12 @@ final class Candidate {
                 .setBandwidthKbps(demand.spec().getBandwidthKbps())
                 .setLatencyUs(computeHeldLatencyUs(pathIndex))
                 .setFirstLegId(isReversed ? first.getReverseId() : first.getId());
+        if (demand.spec().getDiversityCount() > 0) {
+            int sourceUplink = legs[0].getSourceUplink();
+            int destinationUplink = legs[legs.length - 1].getDestinationUplink();
+            record.setSourceUplink(isReversed ? destinationUplink : sourceUplink)
+                    .setDestinationUplink(isReversed ? sourceUplink : destinationUplink);
+        }
         for (int srlg : srlgs) {
             record.addSharedSrlgs(srlg);
         }

@@ -7,12 +7,10 @@ import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.PathRecord;
-import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.FullSwitches;
 import io.bulkhead.routing.Latency;
 import io.bulkhead.routing.Refusals;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +35,7 @@ final class CandidateSearch {
         this.demand = demand;
         this.options = options;
         this.findings = findings;
-        PathConstraints constraints = new PathConstraints(demand.topology()).withoutLinks(options.avoidedLinks());
+        PathConstraints constraints = PathConstraints.NONE.withoutLinks(options.avoidedLinks());
         for (int index = 0; index < demand.spec().getExcludeDomainsCount(); index++) {
             DomainEntry domain = demand.topology().findDomain(demand.spec().getExcludeDomains(index));
             if (domain != null) {
@@ -87,19 +85,21 @@ final class CandidateSearch {
 
     @Nullable
     Candidate findPartner(TopologyView view, IntPredicate hasCapacity, PathRecord survivor, int maxLatencyUs) {
-        BitSet links = new BitSet(demand.topology().getLinkCount());
-        BitSet domains = new BitSet();
-        RouteRecord route = survivor.getRoute();
-        for (int index = 0; index < route.getLinksCount(); index++) {
-            links.set(route.getLinks(index) >> 1);
-            int domain = demand.topology().getToDomain(route.getLinks(index));
-            domains.set(domain, demand.isExclusive(domain));
-        }
-        PathConstraints constraints = getConstraints().withoutLinks(links).withoutDomains(domains);
-        if (demand.rules().srlg()) {
-            constraints = constraints.withoutSrlgs(Ints.toArray(survivor.getSharedSrlgsList()));
-        }
-        return findSinglePath(new AbstractPathFinder(demand, view, hasCapacity), constraints, maxLatencyUs);
+        return findPartner(new AbstractPathFinder(demand, view, hasCapacity), survivor, maxLatencyUs);
+    }
+
+    private @Nullable Candidate findPartner(AbstractPathFinder finder, PathRecord survivor, int maxLatencyUs) {
+        nodeCount++;
+        return findSinglePath(finder, finder.risks.avoidPath(getConstraints(), survivor), maxLatencyUs);
+    }
+
+    /** Tries briefly to find new paths in {@code graph} whose total latency is at most {@code maxTotalUs}. */
+    @Nullable
+    Candidate findAlternative(SearchGraph graph, @Nullable PathRecord survivor, int maxTotalUs) {
+        AbstractPathFinder finder = new AbstractPathFinder(demand, graph);
+        return survivor == null
+                ? findPaths(finder, getConstraints(), maxTotalUs, PairSearch.OPTIONAL_NODE_COUNT)
+                : findPartner(finder, survivor, Math.min(maxTotalUs, demand.boundUs()));
     }
 
     @Nullable
@@ -118,22 +118,12 @@ final class CandidateSearch {
     @Nullable
     Candidate findCandidateBriefly(TopologyView view, IntPredicate hasCapacity) {
         AbstractPathFinder finder = new AbstractPathFinder(demand, view, hasCapacity);
-        return findPaths(finder, getConstraints(), 2 * demand.boundUs());
+        return findPaths(finder, getConstraints(), PairSearch.NO_TOTAL_LIMIT, PairSearch.BRIEF_NODE_COUNT);
     }
 
     /** Returns what holds for every path of the flow, whatever its partner. */
     PathConstraints getCommonConstraints() {
         return findings.applyUnconditionalBounds(getConstraints(), !needsPair());
-    }
-
-    /** Tries briefly to find a pair whose total latency is at most {@code maxTotalUs}. */
-    @Nullable
-    Candidate findShorterPair(TopologyView view, IntPredicate hasCapacity, int maxTotalUs) {
-        PairSearch search =
-                new PairSearch(demand, new AbstractPathFinder(demand, view, hasCapacity), findings, maxTotalUs);
-        Candidate candidate = search.findPair(findings.applyUnconditionalBounds(getConstraints(), false));
-        nodeCount += search.getNodeCount();
-        return candidate;
     }
 
     /** Returns whether the flow's new paths can have at most {@code maxTotalUs} together if one leaves this region. */
@@ -142,16 +132,7 @@ final class CandidateSearch {
         if (!outsideView.isAvailable(demand.sourceDomain()) || !outsideView.isAvailable(demand.destinationDomain())) {
             return false;
         }
-        int limitUs = Math.min(maxTotalUs, demand.boundUs());
-        Candidate candidate;
-        if (survivor != null) {
-            candidate = findPartner(outsideView, hasCapacity, survivor, limitUs);
-        } else if (needsPair()) {
-            candidate = findShorterPair(outsideView, hasCapacity, maxTotalUs);
-        } else {
-            candidate =
-                    findSinglePath(new AbstractPathFinder(demand, outsideView, hasCapacity), getConstraints(), limitUs);
-        }
+        Candidate candidate = findAlternative(new SearchGraph(outsideView, hasCapacity), survivor, maxTotalUs);
         int outside = demand.topology().getOutsideDomain();
         return candidate != null && candidate.paths.stream().anyMatch(path -> path.visitsDomain(outside));
     }
@@ -178,15 +159,16 @@ final class CandidateSearch {
     }
 
     private @Nullable Candidate findPaths(AbstractPathFinder finder, PathConstraints constraints) {
-        return findPaths(finder, constraints, PairSearch.NO_TOTAL_LIMIT);
+        return findPaths(finder, constraints, PairSearch.NO_TOTAL_LIMIT, PairSearch.MAX_NODE_COUNT);
     }
 
-    private @Nullable Candidate findPaths(AbstractPathFinder finder, PathConstraints constraints, int maxTotalUs) {
+    private @Nullable Candidate findPaths(
+            AbstractPathFinder finder, PathConstraints constraints, int maxTotalUs, int maxNodeCount) {
         nodeCount++;
         if (!needsPair()) {
-            return findSinglePath(finder, constraints, demand.boundUs());
+            return findSinglePath(finder, constraints, Math.min(maxTotalUs, demand.boundUs()));
         }
-        PairSearch search = new PairSearch(demand, finder, findings, maxTotalUs);
+        PairSearch search = new PairSearch(demand, finder, finder.risks, findings, maxTotalUs, maxNodeCount);
         Candidate candidate = search.findPair(findings.applyUnconditionalBounds(constraints, false));
         truncated = candidate == null && search.isTruncated();
         nodeCount += search.getNodeCount();
@@ -194,7 +176,7 @@ final class CandidateSearch {
     }
 
     private @Nullable Candidate findSinglePath(AbstractPathFinder finder, PathConstraints constraints, int limitUs) {
-        AbstractPath path = finder.findPath(findings.applyUnconditionalBounds(constraints, true), limitUs, null);
+        AbstractPath path = finder.findPath(findings.applyUnconditionalBounds(constraints, true), limitUs);
         return path == null ? null : new Candidate(demand, List.of(path), List.of(constraints));
     }
 
@@ -281,7 +263,7 @@ final class CandidateSearch {
     /** The corrections depend on the group's paths, so only the advertised costs can show another cause. */
     private Refusal explainGroup(TopologyView view, boolean capacityLimited) {
         AbstractPath shortest = new AbstractPathFinder(demand, view, link -> true)
-                .findPath(ungroupedConstraints.withoutDomains(options.avoidedDomains()), Latency.UNBOUNDED, null);
+                .findPath(ungroupedConstraints.withoutDomains(options.avoidedDomains()), Latency.UNBOUNDED);
         int leastLatencyUs = shortest == null ? Latency.UNREACHABLE : shortest.latencyUs;
         return leastLatencyUs > demand.boundUs()
                 ? Refusals.explainNoSinglePath(demand.spec(), leastLatencyUs)
@@ -292,11 +274,10 @@ final class CandidateSearch {
         PathConstraints corrected = getCommonConstraints();
         // Corrections that do not depend on capacity are true latencies, which matters for a leg between two endpoints.
         AbstractPath shortest = new AbstractPathFinder(demand, view, link -> true)
-                .findPath(findings.fullDomains.isEmpty() ? corrected : getConstraints(), Latency.UNBOUNDED, null);
+                .findPath(findings.fullDomains.isEmpty() ? corrected : getConstraints(), Latency.UNBOUNDED);
         int leastLatencyUs = shortest == null ? Latency.UNREACHABLE : shortest.latencyUs;
         if (needsPair()
-                && new AbstractPathFinder(demand, view, hasCapacity).findPath(corrected, demand.boundUs(), null)
-                        != null) {
+                && new AbstractPathFinder(demand, view, hasCapacity).findPath(corrected, demand.boundUs()) != null) {
             return Refusals.explainNoDiversePath(demand.spec(), leastLatencyUs, capacityLimited);
         }
         return Refusals.explainNoSinglePath(demand.spec(), leastLatencyUs);

@@ -1,7 +1,6 @@
 package io.bulkhead.allocation;
 
 import com.google.common.primitives.Ints;
-import io.bulkhead.routing.Latency;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,15 +36,8 @@ record Correction(int domain, int[] firstAssumedSrlgs, int[] secondAssumedSrlgs,
                         .toList());
     }
 
-    private static int @Nullable [] omitLatencies(int @Nullable [] boundsUs) {
-        if (boundsUs == null) {
-            return null;
-        }
-        int[] cutUs = new int[boundsUs.length];
-        for (int cell = 0; cell < cutUs.length; cell++) {
-            cutUs[cell] = boundsUs[cell] == Latency.UNREACHABLE ? Latency.UNREACHABLE : 0;
-        }
-        return cutUs;
+    private static @Nullable LegBounds omitLatencies(@Nullable LegBounds bounds) {
+        return bounds == null ? null : bounds.omitLatencies();
     }
 
     boolean assumesSrlg(int srlg) {
@@ -67,17 +59,12 @@ record Correction(int domain, int[] firstAssumedSrlgs, int[] secondAssumedSrlgs,
         return true;
     }
 
-    /** Returns whether one of this correction's matrices is above the latency of a leg of {@code path}. */
-    boolean raisesPath(int @Nullable [] boundsUs, AbstractPath path) {
-        for (int leg = 0; boundsUs != null && leg < path.getLegCount(); leg++) {
-            if (path.getDomain(leg) == domain && boundsUs[path.getCell(leg)] > path.legLatenciesUs[leg]) {
-                return true;
-            }
-        }
-        return false;
+    /** Returns whether {@code bounds}, of one of the alternatives, are above the latency of a leg of {@code path}. */
+    boolean raisesPath(@Nullable LegBounds bounds, AbstractPath path) {
+        return bounds != null && bounds.raisesPath(domain, path);
     }
 
-    /** Lower bounds for each path, in the layout of {@link Demand#getCell}; null for none. */
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Alternative(int @Nullable [] firstBoundsUs, int @Nullable [] secondBoundsUs) {}
+    /** Lower bounds for each path; null for none. */
+    record Alternative(
+            @Nullable LegBounds firstBoundsUs, @Nullable LegBounds secondBoundsUs) {}
 }

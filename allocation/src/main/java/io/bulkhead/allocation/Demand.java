@@ -1,10 +1,13 @@
 package io.bulkhead.allocation;
 
+import com.google.common.primitives.Ints;
 import io.bulkhead.allocation.Negotiation.Crossing;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.DiversityRules;
+import io.bulkhead.routing.IntSets;
 import io.bulkhead.routing.Latency;
 
 /** A flow's specification, resolved against the parent's inventory. */
@@ -55,13 +58,21 @@ record Demand(
         return topology.exits[domain].length;
     }
 
-    /** Returns the position of a leg in a matrix over the domain's port indexes and the endpoint index. */
-    int getCell(int domain, int entryIndex, int exitIndex) {
-        return entryIndex * (getEndpointIndex(domain) + 1) + exitIndex;
+    /** Returns the links of {@code path} between this flow's endpoints, without latencies; no links if the source has moved. */
+    AbstractPath resolvePath(TopologyView view, PathRecord path) {
+        int[] links = Ints.toArray(path.getRoute().getLinksList());
+        boolean hasSameSource = links.length > 0 && topology.getFromDomain(links[0]) == sourceDomain;
+        return new AbstractPath(
+                topology,
+                view.getEnd(sourceDomain, sourceEndpoint),
+                view.getEnd(destinationDomain, destinationEndpoint),
+                hasSameSource ? links : IntSets.EMPTY,
+                new int[hasSameSource ? links.length + 1 : 1],
+                0);
     }
 
     /** Returns the lower bounds that rule out {@code crossing}. */
-    int[] createExclusion(Crossing crossing) {
+    LegBounds createExclusion(Crossing crossing) {
         int domain = crossing.domain();
         int entryIndex = crossing.entryLink() == Crossing.ENDPOINT
                 ? getEndpointIndex(domain)
@@ -69,13 +80,6 @@ record Demand(
         int exitIndex = crossing.exitLink() == Crossing.ENDPOINT
                 ? getEndpointIndex(domain)
                 : topology.exitIndexes[crossing.exitLink()];
-        int[] boundsUs = createMatrix(domain);
-        boundsUs[getCell(domain, entryIndex, exitIndex)] = Latency.UNREACHABLE;
-        return boundsUs;
-    }
-
-    int[] createMatrix(int domain) {
-        int size = getEndpointIndex(domain) + 1;
-        return new int[size * size];
+        return LegBounds.excludeLeg(getEndpointIndex(domain), entryIndex, exitIndex);
     }
 }

@@ -3,18 +3,17 @@ package io.bulkhead.allocation;
 import static io.bulkhead.routing.InvalidClaimException.MALFORMED;
 import static io.bulkhead.routing.InvalidClaimException.PHANTOM_ENDPOINT;
 
-import com.google.common.math.IntMath;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.protocol.AccessCosts;
 import io.bulkhead.protocol.CostAdvertisement;
+import io.bulkhead.protocol.UplinkCosts;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.InvalidClaimException;
 import io.bulkhead.routing.Latency;
 import io.bulkhead.routing.PortContract;
-import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A validated advertisement, raised to the floors of the domain's contract.
@@ -24,56 +23,81 @@ public final class DomainCosts {
     /** Bounds the time that {@link #isMetric} takes to test, which is cubic. */
     private static final int MAX_METRIC_PORT_COUNT = 64;
 
-    final int portCount;
+    private static final int MAX_UPLINK_COUNT = 8;
+    private static final Uplink[] NO_UPLINKS = {};
 
-    /** The latencies between ports are known to be symmetric, and to satisfy the triangle inequality. */
+    /** What endpoints have in common. Arrays of latencies are by terminal, as in {@link LegBounds}. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Access(int[] latenciesUs, int group, Uplink[] uplinks) {
+        /** Has {@code latencyUs} to each of {@code portCount} ports. */
+        Access(int portCount, int latencyUs) {
+            this(createRow(portCount, latencyUs), 0, NO_UPLINKS);
+        }
+    }
+
+    /** {@code latenciesUs} are those of a path that avoids the uplink. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Uplink(int id, int[] latenciesUs) {}
+
+    /** The latencies between ports are known to satisfy the triangle inequality. */
     final boolean isMetric;
 
-    /** A square matrix over the domain's port indexes. */
-    final int[] portLatenciesUs;
+    /** By port index, and then by terminal. Each value is the greater of the two directions, which only a liar's differ in. */
+    final int[][] portLatenciesUs;
 
-    /** Rows over the port indexes. Row 0 is for the omitted endpoints. */
-    final int[][] accessLatenciesUs;
+    /** By port index. The terminals of one group fail together; 0 is no group. */
+    final int[] portGroups;
+
+    /** The first is for the omitted endpoints. */
+    final Access[] accesses;
 
     /** By the endpoint's index in the domain. */
-    final int[] accessRows;
+    final int[] accessIndexes;
 
     /** These are a region's costs without some of its domains. */
     final boolean omitsDomains;
 
-    private DomainCosts(int[] portLatenciesUs, int[][] accessLatenciesUs, int[] accessRows, boolean omitsDomains) {
+    private DomainCosts(
+            int[][] portLatenciesUs, int[] portGroups, Access[] accesses, int[] accessIndexes, boolean omitsDomains) {
         this.omitsDomains = omitsDomains;
         this.portLatenciesUs = portLatenciesUs;
-        this.accessLatenciesUs = accessLatenciesUs;
-        this.accessRows = accessRows;
-        portCount = IntMath.sqrt(portLatenciesUs.length, RoundingMode.UNNECESSARY);
-        isMetric = portCount <= MAX_METRIC_PORT_COUNT
-                && IntStream.range(0, portLatenciesUs.length).allMatch(this::isMetricAt);
-    }
-
-    private boolean isMetricAt(int cell) {
-        int from = cell / portCount;
-        int to = cell % portCount;
-        for (int via = 0; via < portCount; via++) {
-            if (portLatenciesUs[from * portCount + via] + portLatenciesUs[to * portCount + via]
-                    < portLatenciesUs[cell]) {
-                return false;
+        this.portGroups = portGroups;
+        this.accesses = accesses;
+        this.accessIndexes = accessIndexes;
+        for (int entry = 0; entry < portGroups.length; entry++) {
+            for (int exit = 0; exit < portGroups.length; exit++) {
+                portLatenciesUs[entry][exit] = Math.max(portLatenciesUs[entry][exit], portLatenciesUs[exit][entry]);
             }
         }
-        return portLatenciesUs[cell] == portLatenciesUs[to * portCount + from];
+        isMetric = portGroups.length <= MAX_METRIC_PORT_COUNT && satisfiesTriangleInequality(portLatenciesUs);
+    }
+
+    private static boolean satisfiesTriangleInequality(int[][] symmetricUs) {
+        for (int from = 0; from < symmetricUs.length; from++) {
+            for (int to = 0; to <= from; to++) {
+                for (int via = 0; via < symmetricUs.length; via++) {
+                    if (symmetricUs[from][via] + symmetricUs[to][via] < symmetricUs[from][to]) {
+                        return false;
+                    }
+                }
+            }
+        }
+        return true;
     }
 
     /** Returns these costs without transit through the ports that {@code contract} lacks, whose costs nothing bounds. */
     public DomainCosts restrictTransit(PortContract contract) {
-        int[] latenciesUs = portLatenciesUs.clone();
-        for (int cell = 0; cell < latenciesUs.length; cell++) {
-            if (cell / portCount != cell % portCount && !contract.isCovered(cell / portCount, cell % portCount)) {
-                latenciesUs[cell] = Latency.UNREACHABLE;
+        int[][] latenciesUs = Arrays.stream(portLatenciesUs).map(int[]::clone).toArray(int[][]::new);
+        for (int entry = 0; entry < latenciesUs.length; entry++) {
+            for (int exit = 0; exit < latenciesUs.length; exit++) {
+                if (entry != exit && !contract.isCovered(entry, exit)) {
+                    latenciesUs[entry][exit] = Latency.UNREACHABLE;
+                }
             }
         }
-        return Arrays.equals(latenciesUs, portLatenciesUs)
+        return Arrays.deepEquals(latenciesUs, portLatenciesUs)
                 ? this
-                : new DomainCosts(latenciesUs, accessLatenciesUs, accessRows, omitsDomains);
+                : new DomainCosts(latenciesUs, portGroups, accesses, accessIndexes, omitsDomains);
     }
 
     public boolean omitsDomains() {
@@ -83,77 +107,97 @@ public final class DomainCosts {
     public static DomainCosts parse(BoundaryTopology topology, int domain, CostAdvertisement advertisement)
             throws InvalidClaimException {
         int[] portIndexes = parsePorts(topology, domain, advertisement);
-        int[] portLatenciesUs = parsePortLatencies(topology, domain, advertisement, portIndexes);
-        int[] accessRows = new int[topology.getEndpointCount(domain)];
-        if (advertisement.getAccessCostsCount() > accessRows.length) {
+        int portCount = topology.exits[domain].length;
+        int[][] portLatenciesUs = parsePortLatencies(advertisement, portIndexes, portCount);
+        for (int entry : portIndexes) {
+            for (int exit : portIndexes) {
+                topology.checkLatency(domain, entry, exit, portLatenciesUs[entry][exit]);
+                portLatenciesUs[entry][exit] = Math.max(
+                        portLatenciesUs[entry][exit],
+                        topology.getContract(domain).getFloorUs(entry, exit));
+            }
+        }
+        int[] portGroups = new int[portCount];
+        if (advertisement.getPortGroupsCount() > 0) {
+            checkSize("port_groups", advertisement.getPortGroupsCount(), portIndexes.length);
+            for (int column = 0; column < portIndexes.length; column++) {
+                portGroups[portIndexes[column]] = advertisement.getPortGroups(column);
+            }
+        }
+        int[] accessIndexes = new int[topology.getEndpointCount(domain)];
+        if (advertisement.getAccessCostsCount() > accessIndexes.length) {
             throw new InvalidClaimException(
                     MALFORMED,
-                    "access_costs has " + advertisement.getAccessCostsCount() + " rows for " + accessRows.length
+                    "access_costs has " + advertisement.getAccessCostsCount() + " rows for " + accessIndexes.length
                             + " endpoints");
         }
-        int[][] accessLatenciesUs = new int[advertisement.getAccessCostsCount() + 1][];
-        Arrays.setAll(accessLatenciesUs, row -> createUnreachable(topology.exits[domain].length));
-        for (int row = 1; row < accessLatenciesUs.length; row++) {
+        Access[] accesses = new Access[advertisement.getAccessCostsCount() + 1];
+        accesses[0] = new Access(portCount, Latency.UNREACHABLE);
+        for (int row = 1; row < accesses.length; row++) {
             AccessCosts costs = advertisement.getAccessCosts(row - 1);
-            checkSize("access_costs.latencies_us", costs.getLatenciesUsCount(), portIndexes.length);
-            for (int column = 0; column < portIndexes.length; column++) {
-                accessLatenciesUs[row][portIndexes[column]] = Latency.clampLatency(costs.getLatenciesUs(column));
-            }
+            accesses[row] = parseAccess(costs, portIndexes, portCount);
             for (int index = 0; index < costs.getEndpointsCount(); index++) {
                 int endpointIndex = parseEndpoint(topology, domain, costs.getEndpoints(index));
-                if (accessRows[endpointIndex] != 0) {
+                if (accessIndexes[endpointIndex] != 0) {
                     throw new InvalidClaimException(MALFORMED, "duplicate endpoint " + costs.getEndpoints(index));
                 }
-                accessRows[endpointIndex] = row;
+                accessIndexes[endpointIndex] = row;
             }
         }
         return new DomainCosts(
                 portLatenciesUs,
-                accessLatenciesUs,
-                accessRows,
+                portGroups,
+                accesses,
+                accessIndexes,
                 advertisement.getOmitsDomains() && topology.isRegion(domain));
     }
 
-    /** Returns the costs against the direction of the traffic, which is this instance if they are symmetric. */
-    DomainCosts transposeCosts() {
-        int[] transposedUs = new int[portLatenciesUs.length];
-        Arrays.setAll(transposedUs, cell -> portLatenciesUs[cell % portCount * portCount + cell / portCount]);
-        return Arrays.equals(transposedUs, portLatenciesUs)
-                ? this
-                : new DomainCosts(transposedUs, accessLatenciesUs, accessRows, omitsDomains);
+    private static Access parseAccess(AccessCosts costs, int[] portIndexes, int portCount)
+            throws InvalidClaimException {
+        checkSize("access_costs.latencies_us", costs.getLatenciesUsCount(), portIndexes.length);
+        checkMaxSize("uplinks", costs.getUplinksCount(), MAX_UPLINK_COUNT);
+        Uplink[] uplinks = new Uplink[costs.getUplinksCount()];
+        for (int index = 0; index < uplinks.length; index++) {
+            UplinkCosts uplink = costs.getUplinks(index);
+            checkSize("uplinks.latencies_us", uplink.getLatenciesUsCount(), portIndexes.length);
+            if (uplink.getId() == 0) {
+                throw new InvalidClaimException(MALFORMED, "uplink ID is 0");
+            }
+            uplinks[index] = new Uplink(uplink.getId(), parseRow(uplink::getLatenciesUs, portIndexes, portCount));
+        }
+        return new Access(parseRow(costs::getLatenciesUs, portIndexes, portCount), costs.getGroup(), uplinks);
     }
 
-    static DomainCosts createZeroCosts(BoundaryTopology topology, int domain) {
-        int portCount = topology.exits[domain].length;
+    private static int[] parseRow(IntUnaryOperator getLatencyUs, int[] portIndexes, int portCount) {
+        int[] latenciesUs = createRow(portCount, Latency.UNREACHABLE);
+        for (int column = 0; column < portIndexes.length; column++) {
+            latenciesUs[portIndexes[column]] = Latency.clampLatency(getLatencyUs.applyAsInt(column));
+        }
+        return latenciesUs;
+    }
+
+    /** Returns costs with {@code latencyUs} between all terminals. */
+    static DomainCosts createUniformCosts(BoundaryTopology topology, int domain, int latencyUs) {
+        return createCosts(topology, domain, createMatrix(topology.exits[domain].length, latencyUs), latencyUs);
+    }
+
+    private static DomainCosts createCosts(
+            BoundaryTopology topology, int domain, int[][] portLatenciesUs, int accessLatencyUs) {
         return new DomainCosts(
-                new int[portCount * portCount],
-                new int[1][portCount],
+                portLatenciesUs,
+                new int[portLatenciesUs.length],
+                new Access[] {new Access(portLatenciesUs.length, accessLatencyUs)},
                 new int[topology.getEndpointCount(domain)],
                 false);
-    }
-
-    /** Returns the costs of a region's outside domain, through which no path leads. */
-    static DomainCosts createOutsideCosts(BoundaryTopology topology) {
-        int portCount = topology.exits[topology.getOutsideDomain()].length;
-        return new DomainCosts(createUnreachable(portCount * portCount), new int[0][], new int[0], false);
     }
 
     /** Parses, in a region, the result of {@link OutsideCosts#compute}. */
     public static DomainCosts parseOutsideCosts(BoundaryTopology topology, CostAdvertisement advertisement)
             throws InvalidClaimException {
-        int[] portIndexes = parsePorts(topology, topology.getOutsideDomain(), advertisement);
-        int portCount = topology.exits[topology.getOutsideDomain()].length;
-        checkSize(
-                "port_latencies_us", advertisement.getPortLatenciesUsCount(), portIndexes.length * portIndexes.length);
-        DomainCosts costs = createOutsideCosts(topology);
-        int position = 0;
-        for (int entryIndex : portIndexes) {
-            for (int exitIndex : portIndexes) {
-                costs.portLatenciesUs[entryIndex * portCount + exitIndex] =
-                        Latency.clampLatency(advertisement.getPortLatenciesUs(position++));
-            }
-        }
-        return costs;
+        int outside = topology.getOutsideDomain();
+        int[] portIndexes = parsePorts(topology, outside, advertisement);
+        int[][] portLatenciesUs = parsePortLatencies(advertisement, portIndexes, topology.exits[outside].length);
+        return createCosts(topology, outside, portLatenciesUs, Latency.UNREACHABLE);
     }
 
     private static int[] parsePorts(BoundaryTopology topology, int domain, CostAdvertisement advertisement)
@@ -170,21 +214,15 @@ public final class DomainCosts {
         return portIndexes;
     }
 
-    private static int[] parsePortLatencies(
-            BoundaryTopology topology, int domain, CostAdvertisement advertisement, int[] portIndexes)
+    private static int[][] parsePortLatencies(CostAdvertisement advertisement, int[] portIndexes, int portCount)
             throws InvalidClaimException {
         checkSize(
                 "port_latencies_us", advertisement.getPortLatenciesUsCount(), portIndexes.length * portIndexes.length);
-        int portCount = topology.exits[domain].length;
-        int[] matrix = createUnreachable(portCount * portCount);
-        int position = 0;
-        for (int entryIndex : portIndexes) {
-            for (int exitIndex : portIndexes) {
-                int latencyUs = Latency.clampLatency(advertisement.getPortLatenciesUs(position++));
-                topology.checkLatency(domain, entryIndex, exitIndex, latencyUs);
-                matrix[entryIndex * portCount + exitIndex] =
-                        Math.max(latencyUs, topology.getContract(domain).getFloorUs(entryIndex, exitIndex));
-            }
+        int[][] matrix = createMatrix(portCount, Latency.UNREACHABLE);
+        for (int row = 0; row < portIndexes.length; row++) {
+            int offset = row * portIndexes.length;
+            matrix[portIndexes[row]] =
+                    parseRow(column -> advertisement.getPortLatenciesUs(offset + column), portIndexes, portCount);
         }
         return matrix;
     }
@@ -206,9 +244,23 @@ public final class DomainCosts {
         }
     }
 
-    private static int[] createUnreachable(int size) {
-        int[] latenciesUs = new int[size];
-        Arrays.fill(latenciesUs, Latency.UNREACHABLE);
+    static void checkMaxSize(String field, int size, int maxSize) throws InvalidClaimException {
+        if (size > maxSize) {
+            throw new InvalidClaimException(
+                    MALFORMED, field + " has " + size + " values, at most " + maxSize + " allowed");
+        }
+    }
+
+    private static int[][] createMatrix(int portCount, int latencyUs) {
+        int[][] matrix = new int[portCount][];
+        Arrays.setAll(matrix, row -> createRow(portCount, latencyUs));
+        return matrix;
+    }
+
+    /** The last value, that of the flow's endpoint, is 0. */
+    private static int[] createRow(int portCount, int latencyUs) {
+        int[] latenciesUs = new int[portCount + 1];
+        Arrays.fill(latenciesUs, 0, portCount, latencyUs);
         return latenciesUs;
     }
 }

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One domain's part of a candidate: the legs that it needs, the request for them, and what the domain holds. */
 final class DomainPlan {
-    /** Bounds the work that one answer can cause. */
     final int domain;
 
     /** The candidate's paths that visit the domain, in the order of the request. */
@@ -227,9 +226,10 @@ final class DomainPlan {
         List<Alternative> alternatives = new ArrayList<>();
         for (int index = 0; index < sides.size(); index++) {
             for (int leg : sides.get(index).legs) {
-                int[] boundsUs = demand.createMatrix(domain);
-                boundsUs[sides.get(index).path.getCell(leg)] = Latency.UNREACHABLE;
-                alternatives.add(index == 0 ? new Alternative(boundsUs, null) : new Alternative(null, boundsUs));
+                AbstractPath path = sides.get(index).path;
+                LegBounds bounds = LegBounds.excludeLeg(
+                        demand.getEndpointIndex(domain), path.getEntryIndex(leg), path.getExitIndex(leg));
+                alternatives.add(index == 0 ? new Alternative(bounds, null) : new Alternative(null, bounds));
             }
         }
         return new Correction(domain, correction.firstAssumedSrlgs(), correction.secondAssumedSrlgs(), alternatives);
@@ -282,7 +282,7 @@ final class DomainPlan {
                 return false;
             }
             for (int index = 0; index < legs.length; index++) {
-                if (previous.path.getCell(previous.legs[index]) != path.getCell(legs[index])) {
+                if (!path.hasSameTerminals(legs[index], previous.path, previous.legs[index])) {
                     return false;
                 }
             }

@@ -60,6 +60,7 @@ public final class Negotiation {
     private boolean needsConditions;
     private @Nullable TopologyView outsideView;
     private @Nullable Planner planner;
+    private CutLedger.Snapshot cuts = CutLedger.Snapshot.NONE;
 
     /** The flow's endpoints must be in the inventory. */
     public Negotiation(FlowSpec spec, Options options) {
@@ -94,6 +95,11 @@ public final class Negotiation {
         outsideView = view;
     }
 
+    /** Has the following searches avoid the full ones of {@code newCuts} where they can. */
+    public void setCuts(CutLedger.Snapshot newCuts) {
+        cuts = newCuts;
+    }
+
     /** Stores an untrusted answer to a request of the last {@link Step.Ask}. Any other answer is ignored. */
     public void addAnswer(int domain, LegAnswer answer) {
         if (planner != null) {
@@ -103,12 +109,12 @@ public final class Negotiation {
 
     /** {@code residualKbps} is by directed boundary link. The links of the last Ask count as held if it was answered. */
     public Step advance(TopologyView view, long[] residualKbps) {
-        return getPlanner(view).advance(view, residualKbps, false);
+        return getPlanner(view).advance(view, residualKbps, cuts, false);
     }
 
     /** As {@link #advance}, but returns {@link Step.Deferred} in place of a long search. {@code residualKbps} must not change afterwards. */
     public Step advanceBriefly(TopologyView view, long[] residualKbps) {
-        return getPlanner(view).advance(view, residualKbps, true);
+        return getPlanner(view).advance(view, residualKbps, cuts, true);
     }
 
     /** Returns the number of searches and branches in the latest advance, which is a deterministic measure of its CPU time. */

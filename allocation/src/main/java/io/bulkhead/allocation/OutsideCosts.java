@@ -18,12 +18,13 @@ public final class OutsideCosts {
         for (int exit : exits) {
             costs.addPorts(exit >> 1);
             for (int otherExit : exits) {
-                int entry = otherExit ^ 1;
-                int distanceUs = view.isUsable(entry) ? siblings.getDistancesUs(entry)[exit] : Latency.UNREACHABLE;
+                int distanceUs = siblings.getDistancesUs(otherExit ^ 1)[exit];
                 costs.addPortLatenciesUs(
                         distanceUs >= Latency.UNREACHABLE
                                 ? Latency.UNREACHABLE
-                                : distanceUs - view.topology.getLatencyUs(entry));
+                                : distanceUs
+                                        - view.topology.getLatencyUs(exit)
+                                        - view.topology.getLatencyUs(otherExit));
             }
         }
         return costs.build();

@@ -1,31 +1,30 @@
 package io.bulkhead.allocation;
 
-import com.google.common.primitives.Ints;
 import io.bulkhead.allocation.Correction.Alternative;
 import io.bulkhead.allocation.Findings.SrlgConflict;
-import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.IntSets;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One conflict-based search for two abstract paths that share no risk and contradict no finding. It branches on which
- * path avoids a shared boundary link, domain or SRLG, and on the alternatives of a correction.
+ * path avoids a shared {@linkplain PathRisks risk}, and on the alternatives of a correction.
  */
 final class PairSearch {
     /** A node takes up to 50 us, so one round takes 100 ms at most. */
     static final int MAX_NODE_COUNT = 2000;
 
-    static final int NO_TOTAL_LIMIT = Integer.MAX_VALUE;
+    /** For the searches within a step of the controller. */
+    static final int BRIEF_NODE_COUNT = 100;
 
-    /** The search for a pair that is shorter than a compliant one is optional. */
-    private static final int MAX_IMPROVEMENT_NODE_COUNT = 100;
+    /** For a search whose failure proves nothing: for a shorter pair than a compliant one, or for one within the cuts. */
+    static final int OPTIONAL_NODE_COUNT = 12;
+
+    static final int NO_TOTAL_LIMIT = Integer.MAX_VALUE;
 
     /**
      * Depth first, because any compliant pair will do: the alternatives of several corrections multiply, and an order by
@@ -36,17 +35,17 @@ final class PairSearch {
             .thenComparingInt(node -> node.first.latencyUs + node.second.latencyUs)
             .thenComparingInt(node -> -node.serial);
 
-    /** Finds the first path of a pair ({@code side} 0) or the second, as {@link AbstractPathFinder} does. */
+    /** Finds the first path of a pair ({@code side} 0) or the second, as {@link SearchGraph#findPath} does. */
     interface PathFinder {
         @Nullable
-        AbstractPath findPath(int side, PathConstraints constraints, int limitUs, @Nullable BitSet penalizedLinks);
+        AbstractPath findPath(int side, PathConstraints constraints, int limitUs, @Nullable PathConstraints penalized);
     }
 
     /** The constraints of each side in a branch that ended because {@code failedSide} has no path under its own. */
     record Leaf(List<PathConstraints> limits, int failedSide) {}
 
     private final Demand demand;
-    private final BoundaryTopology topology;
+    private final PathRisks risks;
     private final PathFinder finder;
     private final Findings findings;
     private final List<Branching> branchings = new ArrayList<>();
@@ -61,13 +60,13 @@ final class PairSearch {
     private int depth;
 
     /** {@code maxTotalUs} limits the latency of both paths together; it is {@link #NO_TOTAL_LIMIT} if none is held. */
-    PairSearch(Demand demand, PathFinder finder, Findings findings, int maxTotalUs) {
+    PairSearch(Demand demand, PathFinder finder, PathRisks risks, Findings findings, int maxTotalUs, int maxNodeCount) {
         this.maxTotalUs = maxTotalUs;
-        maxNodeCount = maxTotalUs == NO_TOTAL_LIMIT ? MAX_NODE_COUNT : MAX_IMPROVEMENT_NODE_COUNT;
+        this.maxNodeCount = maxNodeCount;
         this.demand = demand;
         this.finder = finder;
         this.findings = findings;
-        topology = demand.topology();
+        this.risks = risks;
         for (Correction correction : findings.corrections) {
             if (!correction.isUnconditional()) {
                 branchings.add(new Branching(correction));
@@ -150,17 +149,14 @@ final class PairSearch {
             addLeaf(firstLimits, secondLimits, 1);
             return;
         }
-        AbstractPath second = findConflict(first, shortestSecond) == null
-                ? shortestSecond
-                : Objects.requireNonNullElse(
-                        finder.findPath(1, secondLimits, limitUs, getSharedLinks(first)), shortestSecond);
+        AbstractPath second = findPartner(first, shortestSecond, secondLimits, limitUs);
         queue.add(new Node(
                 firstLimits,
                 first,
                 secondLimits,
                 second,
                 shortestSecond,
-                findConflict(first, second),
+                risks.findConflict(first, second),
                 depth,
                 nodeCount));
     }
@@ -169,52 +165,18 @@ final class PairSearch {
         return Math.min(demand.boundUs(), maxTotalUs - partnerLatencyUs);
     }
 
-    /** Returns the boundary links with which a partner would share a risk with {@code path}. */
-    private BitSet getSharedLinks(AbstractPath path) {
-        BitSet links = new BitSet(topology.getLinkCount());
-        for (int link : path.links) {
-            links.set(link >> 1);
-            if (demand.rules().srlg()) {
-                for (int srlg : topology.linkSrlgs[link >> 1]) {
-                    for (int member : topology.srlgLinks[srlg]) {
-                        links.set(member);
-                    }
-                }
-            }
-            int domain = topology.getToDomain(link);
-            if (demand.isExclusive(domain)) {
-                for (int exit : topology.exits[domain]) {
-                    links.set(exit >> 1);
-                }
-            }
+    /** Returns a second path that shares as little as possible with {@code first}, so that what it shares is worth a branch. */
+    private AbstractPath findPartner(
+            AbstractPath first, AbstractPath shortestSecond, PathConstraints secondLimits, int limitUs) {
+        if (risks.findConflict(first, shortestSecond) == null) {
+            return shortestSecond;
         }
-        return links;
-    }
-
-    /** Returns how a path avoids a risk that the two share, or null. A branch on a wider risk excludes more. */
-    private @Nullable UnaryOperator<PathConstraints> findConflict(AbstractPath first, AbstractPath second) {
-        if (demand.rules().domain()) {
-            for (int link : second.links) {
-                int domain = topology.getToDomain(link);
-                if (demand.isExclusive(domain) && first.visitsDomain(domain)) {
-                    return limits -> limits.withoutDomain(domain);
-                }
-            }
+        PathConstraints disjointLimits = risks.avoidPath(secondLimits, first);
+        AbstractPath partner = finder.findPath(1, disjointLimits, limitUs, null);
+        if (partner == null && risks.findUplinkConflict(first, shortestSecond) == null) {
+            partner = finder.findPath(1, secondLimits, limitUs, disjointLimits);
         }
-        if (demand.rules().srlg()) {
-            int[] firstSrlgs = first.getBoundarySrlgs();
-            for (int srlg : second.getBoundarySrlgs()) {
-                if (Ints.contains(firstSrlgs, srlg)) {
-                    return limits -> limits.withoutSrlgs(srlg);
-                }
-            }
-        }
-        for (int link : second.links) {
-            if (Ints.contains(first.links, link) || Ints.contains(first.links, link ^ 1)) {
-                return limits -> limits.withoutLink(link >> 1);
-            }
-        }
-        return null;
+        return partner == null ? shortestSecond : partner;
     }
 
     /** The parent cannot tell which of the two domains is wrong, so it tries without each. */

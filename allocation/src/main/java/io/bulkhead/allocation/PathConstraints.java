@@ -1,117 +1,100 @@
 package io.bulkhead.allocation;
 
 import com.google.common.primitives.Ints;
-import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.IntSets;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** What one abstract path must avoid, and lower bounds on its legs above the advertised ones. Immutable. */
+/**
+ * What one abstract path must avoid, and lower bounds on its legs above the advertised ones. An immutable linked list, so a
+ * branch of a search costs one node.
+ */
 final class PathConstraints {
-    private static final BitSet NO_BITS = new BitSet();
+    enum Kind {
+        END,
+        LINK,
+        /** The domain carries no transit leg. */
+        DOMAIN,
+        SRLG,
+        /** The links of all ports in the group of the port that a directed link leaves. */
+        PORT_GROUP,
+        BOUNDS
+    }
 
-    private final BoundaryTopology topology;
+    static final PathConstraints NONE = new PathConstraints(Kind.END, 0, null, null, IntSets.EMPTY);
 
-    /** By link. */
-    private final BitSet avoidedLinks;
+    final Kind kind;
 
-    /** By domain: it carries no transit leg. */
-    private final BitSet avoidedDomains;
+    /** The number of the element, or the domain of {@link #bounds}. */
+    final int value;
 
+    final @Nullable LegBounds bounds;
+    final @Nullable PathConstraints next;
+
+    /** Of the whole list. */
     final int[] avoidedSrlgs;
 
-    /** By domain: a matrix in the layout of {@link Demand#getCell}. */
-    private final int[] @Nullable [] lowerBoundsUs;
-
-    PathConstraints(BoundaryTopology topology) {
-        this(topology, NO_BITS, NO_BITS, IntSets.EMPTY, new int[topology.getDomainCount()][]);
-    }
-
     private PathConstraints(
-            BoundaryTopology topology,
-            BitSet avoidedLinks,
-            BitSet avoidedDomains,
-            int[] avoidedSrlgs,
-            int[] @Nullable [] lowerBoundsUs) {
-        this.topology = topology;
-        this.avoidedLinks = avoidedLinks;
-        this.avoidedDomains = avoidedDomains;
+            Kind kind, int value, @Nullable LegBounds bounds, @Nullable PathConstraints next, int[] avoidedSrlgs) {
+        this.kind = kind;
+        this.value = value;
+        this.bounds = bounds;
+        this.next = next;
         this.avoidedSrlgs = avoidedSrlgs;
-        this.lowerBoundsUs = lowerBoundsUs;
-    }
-
-    boolean avoidsLink(int directedLink) {
-        return avoidedLinks.get(directedLink >> 1);
     }
 
     boolean avoidsDomain(int domain) {
-        return avoidedDomains.get(domain);
+        for (PathConstraints node = this; node != null; node = node.next) {
+            if (node.kind == Kind.DOMAIN && node.value == domain) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean avoidsSrlg(int srlg) {
         return Ints.contains(avoidedSrlgs, srlg);
     }
 
-    int @Nullable [] getLowerBoundsUs(int domain) {
-        return lowerBoundsUs[domain];
+    PathConstraints withoutLink(int link) {
+        return new PathConstraints(Kind.LINK, link, null, this, avoidedSrlgs);
     }
 
     PathConstraints withoutLinks(BitSet links) {
-        return links.isEmpty()
-                ? this
-                : new PathConstraints(
-                        topology, unite(avoidedLinks, links), avoidedDomains, avoidedSrlgs, lowerBoundsUs);
-    }
-
-    PathConstraints withoutLink(int link) {
-        return withoutLinks(createSingleton(link));
-    }
-
-    PathConstraints withoutDomains(BitSet domains) {
-        return domains.isEmpty()
-                ? this
-                : new PathConstraints(
-                        topology, avoidedLinks, unite(avoidedDomains, domains), avoidedSrlgs, lowerBoundsUs);
+        return withoutAll(Kind.LINK, links);
     }
 
     PathConstraints withoutDomain(int domain) {
-        return withoutDomains(createSingleton(domain));
+        return new PathConstraints(Kind.DOMAIN, domain, null, this, avoidedSrlgs);
+    }
+
+    PathConstraints withoutDomains(BitSet domains) {
+        return withoutAll(Kind.DOMAIN, domains);
+    }
+
+    private PathConstraints withoutAll(Kind elementKind, BitSet elements) {
+        PathConstraints result = this;
+        for (int element = elements.nextSetBit(0); element >= 0; element = elements.nextSetBit(element + 1)) {
+            result = new PathConstraints(elementKind, element, null, result, avoidedSrlgs);
+        }
+        return result;
+    }
+
+    PathConstraints withoutPortGroup(int directedLink) {
+        return new PathConstraints(Kind.PORT_GROUP, directedLink, null, this, avoidedSrlgs);
     }
 
     PathConstraints withoutSrlgs(int... srlgs) {
-        BitSet links = (BitSet) avoidedLinks.clone();
+        PathConstraints result = this;
         for (int srlg : srlgs) {
-            for (int link : topology.srlgLinks[srlg]) {
-                links.set(link);
+            if (!result.avoidsSrlg(srlg)) {
+                result = new PathConstraints(Kind.SRLG, srlg, null, result, IntSets.add(result.avoidedSrlgs, srlg));
             }
         }
-        return new PathConstraints(topology, links, avoidedDomains, IntSets.union(avoidedSrlgs, srlgs), lowerBoundsUs);
+        return result;
     }
 
-    PathConstraints withLowerBounds(int domain, int @Nullable [] boundsUs) {
-        if (boundsUs == null) {
-            return this;
-        }
-        int[] @Nullable [] allBoundsUs = lowerBoundsUs.clone();
-        int[] previousUs = lowerBoundsUs[domain];
-        int[] mergedUs = previousUs == null ? boundsUs : boundsUs.clone();
-        for (int cell = 0; previousUs != null && cell < mergedUs.length; cell++) {
-            mergedUs[cell] = Math.max(mergedUs[cell], previousUs[cell]);
-        }
-        allBoundsUs[domain] = mergedUs;
-        return new PathConstraints(topology, avoidedLinks, avoidedDomains, avoidedSrlgs, allBoundsUs);
-    }
-
-    private static BitSet createSingleton(int index) {
-        BitSet bits = new BitSet(index + 1);
-        bits.set(index);
-        return bits;
-    }
-
-    private static BitSet unite(BitSet first, BitSet second) {
-        BitSet union = new BitSet(Math.max(first.length(), second.length()));
-        union.or(first);
-        union.or(second);
-        return union;
+    PathConstraints withLowerBounds(int domain, @Nullable LegBounds added) {
+        return added == null ? this : new PathConstraints(Kind.BOUNDS, domain, added, this, avoidedSrlgs);
     }
 }

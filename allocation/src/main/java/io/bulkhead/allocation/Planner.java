@@ -11,6 +11,7 @@ import io.bulkhead.routing.IntSets;
 import io.bulkhead.routing.InvalidClaimException;
 import io.bulkhead.routing.Latency;
 import io.bulkhead.routing.Refusals;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -56,6 +57,7 @@ final class Planner {
     private final @Nullable PathRecord initialSurvivor;
     private @Nullable PathRecord survivor;
     private @Nullable Candidate candidate;
+    private CutLedger.Snapshot cuts = CutLedger.Snapshot.NONE;
     private int maxRoundCount = MAX_ROUND_COUNT;
     private int askCount;
     private int answeredCount;
@@ -107,7 +109,8 @@ final class Planner {
         }
     }
 
-    Step advance(TopologyView view, long[] residualKbps, boolean isBrief) {
+    Step advance(TopologyView view, long[] residualKbps, CutLedger.Snapshot newCuts, boolean isBrief) {
+        cuts = newCuts;
         earlierNodeCount = search.getNodeCount();
         Step step = closeRound(view);
         if (step != null) {
@@ -119,7 +122,7 @@ final class Planner {
             return searchCandidate(view, hasCapacity, isBrief);
         }
         Candidate shorter = findShorterCandidate(view, hasCapacity, held);
-        return shorter == null ? createAgreement(held) : askDomains(shorter);
+        return shorter == null ? createAgreement(held) : askDomains(view, shorter);
     }
 
     int getLastNodeCount() {
@@ -129,7 +132,8 @@ final class Planner {
     private Step searchCandidate(TopologyView view, IntPredicate hasCapacity, boolean isBrief) {
         Candidate next = null;
         if (survivor != null) {
-            next = search.findPartner(view, hasCapacity, survivor, demand.boundUs());
+            next = findWithinCuts(view, hasCapacity);
+            next = next != null ? next : search.findPartner(view, hasCapacity, survivor, demand.boundUs());
             if (next == null) {
                 discardSurvivor(survivor);
             }
@@ -140,10 +144,13 @@ final class Planner {
             if (askCount == 0 && hasAssumedPremises && isStillRefused(view, recordingTest)) {
                 return refuse(view, hasCapacity, isBrief);
             }
-            next = isBrief
-                    ? search.findCandidateBriefly(view, recordingTest)
-                    : search.findCandidate(view, recordingTest);
-            if (isBrief && search.isTruncated()) {
+            next = findWithinCuts(view, hasCapacity);
+            if (next == null) {
+                next = isBrief
+                        ? search.findCandidateBriefly(view, recordingTest)
+                        : search.findCandidate(view, recordingTest);
+            }
+            if (next == null && isBrief && search.isTruncated()) {
                 return new Step.Deferred(() -> searchCandidate(view, hasCapacity, false));
             }
         }
@@ -164,7 +171,34 @@ final class Planner {
                     createShortage(findings.listPremises(Premise::ofBounds), fullLinks, null),
                     true);
         }
-        return askDomains(next);
+        return askDomains(view, next);
+    }
+
+    /** If this finds nothing, the flow asks for legs across a full cut, because only a correction proves that it does not fit. */
+    private @Nullable Candidate findWithinCuts(TopologyView view, IntPredicate hasCapacity) {
+        return cuts.hasFullCuts(demand.bandwidthKbps())
+                ? search.findAlternative(
+                        new SearchGraph(view, hasCapacity, createFlowCuts(view)), survivor, 2 * demand.boundUs())
+                : null;
+    }
+
+    private FlowCuts createFlowCuts(TopologyView view) {
+        return new FlowCuts(
+                cuts, demand.bandwidthKbps(), demand.spec().getBidirectional(), () -> listCreditedPaths(view));
+    }
+
+    /** A partner cannot use the survivor's links. */
+    private List<AbstractPath> listCreditedPaths(TopologyView view) {
+        List<AbstractPath> paths = new ArrayList<>();
+        for (PathRecord held : options.heldPaths()) {
+            if (!held.equals(survivor)) {
+                paths.add(demand.resolvePath(view, held));
+            }
+        }
+        if (answered != null && isCandidateCompliant) {
+            paths.addAll(answered.paths);
+        }
+        return paths;
     }
 
     private boolean isDetour(Candidate inside, IntPredicate hasCapacity) {
@@ -274,9 +308,7 @@ final class Planner {
 
     private @Nullable Candidate findShorterCandidate(TopologyView view, IntPredicate hasCapacity, Candidate held) {
         int maxTotalUs = held.computeTotalHeldLatencyUs() - computeToleranceUs(held) - 1;
-        return survivor == null
-                ? search.findShorterPair(view, hasCapacity, maxTotalUs)
-                : search.findPartner(view, hasCapacity, survivor, maxTotalUs);
+        return search.findAlternative(new SearchGraph(view, hasCapacity, createFlowCuts(view)), survivor, maxTotalUs);
     }
 
     /** Returns the tolerance for all new paths of {@code proposal} together. */
@@ -344,14 +376,18 @@ final class Planner {
         return contestedLinks.isEmpty() ? hasCapacity : link -> !contestedLinks.get(link) && hasCapacity.test(link);
     }
 
-    private Step askDomains(Candidate next) {
+    private Step askDomains(TopologyView view, Candidate next) {
         boolean mayImprove = answeredCount < getImprovementRoundCount();
         next.createPlans(mayImprove ? computeToleranceUs(next) / next.paths.size() : Latency.UNBOUNDED);
         if (candidate != null) {
             next.adoptHolds(candidate);
         }
         candidate = next;
-        return requests.createAsk(next, survivor == null ? List.of() : List.of(survivor), findings);
+        return requests.createAsk(
+                next,
+                survivor == null ? List.of() : List.of(survivor),
+                findings,
+                createFlowCuts(view).createCharge(view, next));
     }
 
     private boolean hasLegIn(PathRecord path, int domain) {

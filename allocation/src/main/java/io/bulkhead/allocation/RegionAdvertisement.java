@@ -1,11 +1,9 @@
 package io.bulkhead.allocation;
 
 import io.bulkhead.model.EndpointEntry;
-import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.AccessCosts;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.routing.BoundaryTopology;
-import io.bulkhead.routing.DiversityRules;
 import io.bulkhead.routing.Latency;
 import io.bulkhead.routing.Terminal;
 import java.util.ArrayList;
@@ -17,7 +15,6 @@ import java.util.List;
 public final class RegionAdvertisement {
     private final TopologyView view;
     private final BoundaryTopology topology;
-    private final int[] portTerminals;
 
     /** By port index of the region, and then by directed link: the least latency from that port to the link's far end. */
     private final int[][] linkDistancesUs;
@@ -27,8 +24,7 @@ public final class RegionAdvertisement {
     private RegionAdvertisement(TopologyView view) {
         this.view = view;
         topology = view.topology;
-        portTerminals = listPortTerminals(topology);
-        linkDistancesUs = new int[portTerminals.length][topology.getDirectedLinkCount()];
+        linkDistancesUs = new int[topology.exits[topology.getOutsideDomain()].length][];
     }
 
     /** {@code barredDomains} carry no transit. The result never has a latency that the group above would reject. */
@@ -51,19 +47,14 @@ public final class RegionAdvertisement {
 
     private void addPortCosts(BitSet barredDomains) {
         int outside = topology.getOutsideDomain();
-        FlowSpec spec = FlowSpec.getDefaultInstance();
-        Demand transit =
-                new Demand(topology, spec, outside, 0, outside, 0, 0, Latency.UNBOUNDED, DiversityRules.of(spec));
-        RegionPathFinder finder = new RegionPathFinder(transit, view, link -> true);
-        PathConstraints constraints = new PathConstraints(topology).withoutDomains(barredDomains);
-        for (int row = 0; row < portTerminals.length; row++) {
-            advertisement.addPorts(Terminal.getNumber(portTerminals[row]));
-            int[] distancesUs = finder.computeDistancesUs(portTerminals[row], false, constraints, portTerminals);
-            for (int column = 0; column < distancesUs.length; column++) {
-                advertisement.addPortLatenciesUs(
-                        Math.max(distancesUs[column], topology.getLightLatencyUs(outside, row, column)));
+        int[] entries = topology.exits[outside];
+        for (int row = 0; row < entries.length; row++) {
+            advertisement.addPorts(entries[row] >> 1);
+            linkDistancesUs[row] = view.computeDistancesUs(entries[row], barredDomains);
+            for (int column = 0; column < entries.length; column++) {
+                advertisement.addPortLatenciesUs(Math.max(
+                        linkDistancesUs[row][entries[column] ^ 1], topology.getLightLatencyUs(outside, row, column)));
             }
-            Arrays.setAll(linkDistancesUs[row], finder::getDistanceUs);
         }
     }
 
@@ -78,11 +69,11 @@ public final class RegionAdvertisement {
             }
             DomainCosts costs = view.getCosts(child);
             if (rowsByChild[child] == null) {
-                rowsByChild[child] = new AccessCosts.Builder[costs.accessLatenciesUs.length];
+                rowsByChild[child] = new AccessCosts.Builder[costs.accesses.length];
             }
-            int rowIndex = costs.accessRows[topology.getEndpointIndex(endpoint.getNumber())];
+            int rowIndex = costs.accessIndexes[topology.getEndpointIndex(endpoint.getNumber())];
             if (rowsByChild[child][rowIndex] == null) {
-                rowsByChild[child][rowIndex] = createRow(topology.exits[child], costs.accessLatenciesUs[rowIndex]);
+                rowsByChild[child][rowIndex] = createRow(topology.exits[child], costs.accesses[rowIndex].latenciesUs());
                 rows.add(rowsByChild[child][rowIndex]);
             }
             rowsByChild[child][rowIndex].addEndpoints(endpoint.getNumber());

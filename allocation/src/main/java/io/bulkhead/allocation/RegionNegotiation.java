@@ -307,13 +307,19 @@ public final class RegionNegotiation {
 
     private @Nullable Candidate findCandidate(
             RegionPathFinder finder, ToIntFunction<SideRequest> getBoundUs, List<PairSearch.Leaf> leaves) {
-        PairSearch.PathFinder sideFinder = (index, constraints, limitUs, penalizedLinks) -> {
+        PairSearch.PathFinder sideFinder = (index, constraints, limitUs, penalized) -> {
             SideRequest side = request.message.getSides(index);
-            return finder.findPath(side, constraints, Latency.clampBound(getBoundUs.applyAsInt(side)), penalizedLinks);
+            return finder.findPath(side, constraints, Latency.clampBound(getBoundUs.applyAsInt(side)), penalized);
         };
         List<PathConstraints> constraints = createConstraints();
         if (constraints.size() == 2) {
-            return new PairSearch(demand, sideFinder, findings, PairSearch.NO_TOTAL_LIMIT)
+            return new PairSearch(
+                            demand,
+                            sideFinder,
+                            finder.risks,
+                            findings,
+                            PairSearch.NO_TOTAL_LIMIT,
+                            PairSearch.MAX_NODE_COUNT)
                     .findPair(constraints.get(0), constraints.get(1), leaves);
         }
         leaves.add(new PairSearch.Leaf(constraints, 0));
@@ -350,11 +356,11 @@ public final class RegionNegotiation {
             next.adoptHolds(candidate);
         }
         candidate = next;
-        Step.Ask ask = request.requests.createAsk(next, request.fixedPaths, findings);
+        Step.Ask ask = request.requests.createAsk(next, request.fixedPaths, findings, CutLedger.Charge.NONE);
         int[] innerLinks = Arrays.stream(ask.directedLinks())
                 .filter(link -> !demand.topology().isOuterLink(link >> 1))
                 .toArray();
-        return new Step.Ask(innerLinks, ask.requests(), ask.domains());
+        return new Step.Ask(innerLinks, ask.requests(), ask.domains(), ask.charge());
     }
 
     /** Returns the legs that {@code answered} holds, or null if they do not satisfy the request. */

@@ -208,8 +208,7 @@ public final class RegionRequest {
                 }
             }
         }
-        PathConstraints constraints =
-                new PathConstraints(demand.topology()).withoutLinks(links).withoutDomains(domains);
+        PathConstraints constraints = PathConstraints.NONE.withoutLinks(links).withoutDomains(domains);
         return RelatedPathRules.avoidGroup(constraints, requests.related().groupPaths());
     }
 }

@@ -68,7 +68,7 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
     }
 
     /** Asks for the legs that {@code candidate} does not hold yet. They must be disjoint from {@code fixedPaths}. */
-    Step.Ask createAsk(Candidate candidate, List<PathRecord> fixedPaths, Findings findings) {
+    Step.Ask createAsk(Candidate candidate, List<PathRecord> fixedPaths, Findings findings, CutLedger.Charge charge) {
         List<Step.DomainRequest> requests = new ArrayList<>(candidate.plans.size());
         for (DomainPlan plan : candidate.plans) {
             if (!plan.isHeld()) {
@@ -81,7 +81,7 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
             plan.discardHold();
             requests.add(createRequest(plan, fixedPaths, findings));
         }
-        return new Step.Ask(candidate.getLinks(), requests, candidate.getDomains());
+        return new Step.Ask(candidate.getLinks(), requests, candidate.getDomains(), charge);
     }
 
     private Step.DomainRequest createRequest(DomainPlan plan, List<PathRecord> fixedPaths, Findings findings) {

@@ -21,9 +21,11 @@ public sealed interface Step {
      *     opposite directions
      * @param requests never empty; at most one for each domain
      * @param domains the numbers of the domains on the candidate's new paths
+     * @param charge the cuts that the requested legs cross
      */
     @SuppressWarnings("ArrayRecordComponent") // Steps are consumed, never compared.
-    record Ask(int[] directedLinks, List<DomainRequest> requests, BitSet domains) implements Step {}
+    record Ask(int[] directedLinks, List<DomainRequest> requests, BitSet domains, CutLedger.Charge charge)
+            implements Step {}
 
     record DomainRequest(int domain, LegRequest request, PackedRequest packed) {
         public DomainRequest(int domain, LegRequest request) {

@@ -1,9 +1,10 @@
 package io.bulkhead.allocation;
 
 import com.google.common.base.Suppliers;
+import io.bulkhead.allocation.DomainCosts.Access;
+import io.bulkhead.allocation.LinkSearch.End;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.Latency;
-import io.bulkhead.routing.SearchTree;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -17,18 +18,16 @@ public final class TopologyView {
     private final @Nullable DomainCosts[] costs;
     private final BitSet barredDomains;
 
-    /** By link: it is usable and both its domains are available. */
-    private final boolean[] usableLinks;
+    /** Stands for this view in caches, which must not keep it alive. */
+    final Object id = new Object();
 
-    /** By directed link: the least latency from the far end of each directed link to its own far end. */
+    /** By directed link. Unreachable unless the link is usable and both its domains are available. */
+    final int[] linkLatenciesUs;
+
+    /** The results of {@link #getDistancesUs}. */
     private final AtomicReferenceArray<int @Nullable []> distancesUs;
 
-    /** By domain: where its access rows start in {@code remainingUs}. */
-    private final int[] firstAccessRows;
-
-    private final AtomicReferenceArray<int @Nullable []> remainingUs;
     private final Supplier<TopologyView> optimisticView;
-    private final Supplier<TopologyView> transposedView;
 
     /**
      * Copies its arguments.
@@ -46,26 +45,19 @@ public final class TopologyView {
         this.topology = topology;
         this.costs = costs.clone();
         if (topology.getOutsideDomain() != BoundaryTopology.NO_DOMAIN && costs[topology.getOutsideDomain()] == null) {
-            this.costs[topology.getOutsideDomain()] = DomainCosts.createOutsideCosts(topology);
+            this.costs[topology.getOutsideDomain()] =
+                    DomainCosts.createUniformCosts(topology, topology.getOutsideDomain(), Latency.UNREACHABLE);
         }
-        this.usableLinks = new boolean[topology.getLinkCount()];
-        for (int link = 0; link < this.usableLinks.length; link++) {
+        linkLatenciesUs = new int[topology.getDirectedLinkCount()];
+        for (int link = 0; link < linkLatenciesUs.length; link++) {
             // The state of a region's port is a matter for the group above.
-            this.usableLinks[link] = (usableLinks.get(link) || topology.isOuterLink(link))
-                    && isAvailable(topology.getFromDomain(2 * link))
-                    && isAvailable(topology.getToDomain(2 * link));
+            boolean isUsable = (usableLinks.get(link >> 1) || topology.isOuterLink(link >> 1))
+                    && isAvailable(topology.getFromDomain(link))
+                    && isAvailable(topology.getToDomain(link));
+            linkLatenciesUs[link] = isUsable ? topology.getLatencyUs(link) : Latency.UNREACHABLE;
         }
         distancesUs = new AtomicReferenceArray<>(topology.getDirectedLinkCount());
-        firstAccessRows = new int[costs.length];
-        int rowCount = 0;
-        for (int domain = 0; domain < costs.length; domain++) {
-            firstAccessRows[domain] = rowCount;
-            DomainCosts domainCosts = costs[domain];
-            rowCount += domainCosts == null ? 0 : domainCosts.accessLatenciesUs.length;
-        }
-        remainingUs = new AtomicReferenceArray<>(rowCount);
         optimisticView = Suppliers.memoize(this::createOptimisticView);
-        transposedView = Suppliers.memoize(this::createTransposedView);
     }
 
     /**
@@ -85,8 +77,8 @@ public final class TopologyView {
 
     private BitSet copyUsableLinks() {
         BitSet links = new BitSet();
-        for (int link = 0; link < usableLinks.length; link++) {
-            links.set(link, usableLinks[link]);
+        for (int link = 0; link < topology.getLinkCount(); link++) {
+            links.set(link, isUsable(2 * link));
         }
         return links;
     }
@@ -105,12 +97,24 @@ public final class TopologyView {
     }
 
     boolean isUsable(int directedLink) {
-        return usableLinks[directedLink >> 1];
+        return linkLatenciesUs[directedLink] < Latency.UNREACHABLE;
     }
 
-    int[] getAccessLatenciesUs(int domain, int endpoint) {
+    /** In the outside domain, where {@code endpoint} means nothing, the result reaches no port. */
+    End getEnd(int domain, int endpoint) {
         DomainCosts domainCosts = getCosts(domain);
-        return domainCosts.accessLatenciesUs[domainCosts.accessRows[topology.getEndpointIndex(endpoint)]];
+        int index = domain == topology.getOutsideDomain()
+                ? 0
+                : domainCosts.accessIndexes[topology.getEndpointIndex(endpoint)];
+        return new End(domain, endpoint, domainCosts.accesses[index]);
+    }
+
+    /** Returns the near end of {@code directedLink}, which reaches no other port. */
+    End getEndBefore(int directedLink) {
+        int domain = topology.getFromDomain(directedLink);
+        Access access = new Access(topology.exits[domain].length, Latency.UNREACHABLE);
+        access.latenciesUs()[topology.exitIndexes[directedLink]] = 0;
+        return new End(domain, 0, access);
     }
 
     /** Returns this view with every unavailable domain at its best: all its links usable, and no interior latency. */
@@ -123,7 +127,7 @@ public final class TopologyView {
         @Nullable DomainCosts[] bestCosts = costs.clone();
         for (int domain = 0; domain < costs.length; domain++) {
             if (!isFullyAvailable(domain)) {
-                bestCosts[domain] = DomainCosts.createZeroCosts(topology, domain);
+                bestCosts[domain] = DomainCosts.createUniformCosts(topology, domain, 0);
             }
             if (!isAvailable(domain)) {
                 Arrays.stream(topology.exits[domain]).forEach(exit -> links.set(exit >> 1));
@@ -134,87 +138,23 @@ public final class TopologyView {
                 : new TopologyView(topology, bestCosts, links);
     }
 
-    /** Returns the least latency from the far end of each directed link to an endpoint. Read-only. */
-    int[] getRemainingUs(int domain, int endpoint) {
-        int slot = firstAccessRows[domain] + getCosts(domain).accessRows[topology.getEndpointIndex(endpoint)];
-        int[] remaining = remainingUs.get(slot);
-        if (remaining == null) {
-            remaining = computeRemainingUs(domain, getAccessLatenciesUs(domain, endpoint));
-            remainingUs.set(slot, remaining);
-        }
-        return remaining;
-    }
-
-    /** Returns, at index {@code link ^ 1}, the least latency from an endpoint to the near end of each directed link. Read-only. */
-    int[] getElapsedUs(int domain, int endpoint) {
-        return transposedView.get().getRemainingUs(domain, endpoint);
-    }
-
-    private TopologyView createTransposedView() {
-        @Nullable DomainCosts[] transposed = new DomainCosts[costs.length];
-        for (int domain = 0; domain < costs.length; domain++) {
-            if (isAvailable(domain)) {
-                transposed[domain] = getCosts(domain).transposeCosts();
-            }
-        }
-        return Arrays.equals(costs, transposed)
-                ? this
-                : new TopologyView(topology, transposed, copyUsableLinks(), barredDomains);
-    }
-
-    private int[] computeRemainingUs(int domain, int[] accessLatenciesUs) {
-        int[] remaining = new int[topology.getDirectedLinkCount()];
-        Arrays.fill(remaining, Latency.UNREACHABLE);
-        for (int portIndex = 0; portIndex < accessLatenciesUs.length; portIndex++) {
-            int entry = topology.exits[domain][portIndex] ^ 1;
-            if (isUsable(entry) && accessLatenciesUs[portIndex] < Latency.UNREACHABLE) {
-                lowerLatencies(remaining, getDistancesUs(entry), accessLatenciesUs[portIndex]);
-            }
-        }
-        return remaining;
-    }
-
-    private static void lowerLatencies(int[] latenciesUs, int[] otherUs, int offsetUs) {
-        for (int index = 0; index < latenciesUs.length; index++) {
-            latenciesUs[index] = Math.min(latenciesUs[index], otherUs[index] + offsetUs);
-        }
-    }
-
-    /** Threads that race compute the same result, which is cheaper than making one wait. */
+    /** Returns the least latency from the near end of each directed link to the far end of {@code targetLink}. Read-only. */
     int[] getDistancesUs(int targetLink) {
         int[] distances = distancesUs.get(targetLink);
         if (distances == null) {
-            distances = computeDistancesUs(targetLink);
+            // Threads that race compute the same result, which is cheaper than making one wait.
+            int[] reversedUs = computeDistancesUs(targetLink ^ 1, barredDomains);
+            distances = new int[linkLatenciesUs.length];
+            Arrays.setAll(distances, link -> reversedUs[link ^ 1]);
             distancesUs.set(targetLink, distances);
         }
         return distances;
     }
 
-    private int[] computeDistancesUs(int targetLink) {
-        SearchTree tree = new SearchTree(topology.getDirectedLinkCount());
-        tree.setLabel(targetLink, 0, 0, SearchTree.NO_NODE);
-        for (int link = tree.settleNext(); link != SearchTree.NO_NODE; link = tree.settleNext()) {
-            int domain = topology.fromDomains[link];
-            if (barredDomains.get(domain)) {
-                continue;
-            }
-            int[] exits = topology.exits[domain];
-            int[] portLatenciesUs = getCosts(domain).portLatenciesUs;
-            int exitIndex = topology.exitIndexes[link];
-            long linkCost = tree.getCost(link) + topology.getLatencyUs(link);
-            for (int entryIndex = 0; entryIndex < exits.length; entryIndex++) {
-                int entry = exits[entryIndex] ^ 1;
-                long cost = linkCost + portLatenciesUs[entryIndex * exits.length + exitIndex];
-                if (cost < tree.getCost(entry)
-                        && cost < Latency.UNREACHABLE
-                        && entryIndex != exitIndex
-                        && isUsable(entry)) {
-                    tree.setLabel(entry, cost, 0, link);
-                }
-            }
-        }
-        int[] distances = new int[tree.getNodeCount()];
-        Arrays.setAll(distances, tree::getDistanceUs);
-        return distances;
+    /** Runs {@link LinkSearch#computeDistancesUs} from the near end of {@code firstLink}, whatever the capacity. */
+    int[] computeDistancesUs(int firstLink, BitSet avoidedDomains) {
+        return new SearchGraph(this, link -> true)
+                .computeDistancesUs(
+                        getEndBefore(firstLink), null, PathConstraints.NONE.withoutDomains(avoidedDomains), false);
     }
 }

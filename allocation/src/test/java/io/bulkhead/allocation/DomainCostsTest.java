@@ -59,8 +59,9 @@ class DomainCostsTest {
     void ordersPortsByNumberAndTreatsOmittedEndpointsAsUnreachable() throws InvalidClaimException {
         DomainCosts costs = DomainCosts.parse(TOPOLOGY, 0, VALID);
 
-        assertThat(costs.accessLatenciesUs[costs.accessRows[0]]).containsExactly(100, 500);
-        assertThat(costs.accessLatenciesUs[costs.accessRows[1]]).containsOnly(Latency.UNREACHABLE);
+        assertThat(costs.accesses[costs.accessIndexes[0]].latenciesUs()).containsExactly(100, 500, 0);
+        assertThat(costs.accesses[costs.accessIndexes[1]].latenciesUs())
+                .containsExactly(Latency.UNREACHABLE, Latency.UNREACHABLE, 0);
     }
 
     @Test

@@ -26,6 +26,8 @@ final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Fl
             .thenComparingInt(flow -> flow.bandwidthKbps)
             .thenComparingInt(flow -> flow.index);
 
+    private static final BitSet NO_BITS = new BitSet();
+
     static final class Flow {
         final int index;
         final FlowSpec spec;
@@ -106,6 +108,7 @@ final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Fl
         pending.removeIf(this::placeLocally);
         simulation.getView();
         while (!pending.isEmpty()) {
+            simulation.reportCuts();
             long startNs = clock.getAsLong();
             pendingIndex = 0;
             search.runSearches(Integer.MAX_VALUE);
@@ -178,6 +181,7 @@ final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Fl
     public ToIntFunction<Flow> createSearcher(List<Flow> block) {
         TopologyView view = simulation.getView();
         long[] residualsKbps = simulation.boundaryResidualsKbps.clone();
+        CutLedger.Snapshot cuts = simulation.cutLedger.createSnapshot();
         return flow -> {
             if (flow.negotiation == null) {
                 List<PathRecord> held = List.copyOf(Lists.transform(flow.paths, FlatPath::record));
@@ -185,20 +189,24 @@ final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Fl
                         flow.spec,
                         new Negotiation.Options(held, Iterables.getFirst(held, null), false, NO_BITS, NO_BITS));
             }
+            flow.negotiation.setCuts(cuts);
             flow.step = flow.negotiation.advance(view, residualsKbps);
             return flow.negotiation.getLastNodeCount();
         };
     }
 
-    private static final BitSet NO_BITS = new BitSet();
-
     @Override
     public void admitDemand(Flow flow) {
         nodeCount += flow.negotiation.getLastNodeCount();
-        if (flow.step instanceof Step.Ask ask && !flow.holds.tryHoldLinks(ask, flow.paths)) {
-            contended.add(flow);
-        } else {
-            advanced.add(flow);
+        if (flow.step instanceof Step.Ask ask) {
+            if (!simulation.cutLedger.hasRoom(ask.charge()) || !flow.holds.tryHoldLinks(ask, flow.paths)) {
+                contended.add(flow);
+                flow.negotiation.discardHolds();
+                flow.negotiation.recordContention(simulation.boundaryResidualsKbps);
+                return;
+            }
+            simulation.cutLedger.addCharge(ask.charge(), 0);
         }
+        advanced.add(flow);
     }
 }

@@ -18,6 +18,7 @@ import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.CapacityLedger;
+import io.bulkhead.routing.InteriorCuts;
 import io.bulkhead.routing.InteriorGraph;
 import io.bulkhead.routing.InteriorRouter;
 import io.bulkhead.routing.InvalidClaimException;
@@ -54,6 +55,7 @@ final class SimulatedNetwork {
     BiFunction<Integer, LegAnswer, LegAnswer> answerFilter = (domain, answer) -> answer;
 
     final long[] boundaryResidualsKbps;
+    final CutLedger cutLedger;
     private @Nullable TopologyView view;
 
     /** What the next negotiation must take into account. */
@@ -78,6 +80,7 @@ final class SimulatedNetwork {
         Inventories inventories = Inventories.split(network, new Random(1));
         topology = new BoundaryTopology(inventories.parent());
         inventories.domains().forEach(inventory -> domains.add(new SimulatedDomain(inventory)));
+        cutLedger = new CutLedger(domains.size());
         boundaryResidualsKbps = new long[topology.getDirectedLinkCount()];
         Arrays.setAll(boundaryResidualsKbps, topology::getCapacityKbps);
         flatResidualsKbps = new long[2 * network.links().size()];
@@ -99,6 +102,21 @@ final class SimulatedNetwork {
     void failDomain(int domain) {
         unavailableDomains.set(domain);
         view = null;
+    }
+
+    /** Has every domain report its present cuts, which include all requests so far. */
+    void reportCuts() {
+        for (int domain = 0; domain < domains.size(); domain++) {
+            InteriorCuts cuts = domains.get(domain).cuts;
+            cuts.searchCuts();
+            int maxGroup = topology.exits[domain].length + topology.getEndpointCount(domain);
+            try {
+                cutLedger.setCuts(
+                        domain, cutLedger.getCuts(domain).withChanges(cuts.takeChanges(), maxGroup), Long.MAX_VALUE);
+            } catch (InvalidClaimException exception) {
+                throw new AssertionError("honest cuts were rejected", exception);
+            }
+        }
     }
 
     TopologyView getView() {
@@ -173,6 +191,7 @@ final class SimulatedNetwork {
 
     private Step advanceNegotiation(Negotiation negotiation) {
         TopologyView view = getView();
+        negotiation.setCuts(cutLedger.createSnapshot());
         Step step = defersLongSearches
                 ? negotiation.advanceBriefly(view, boundaryResidualsKbps)
                 : negotiation.advance(view, boundaryResidualsKbps);
@@ -274,12 +293,14 @@ final class SimulatedNetwork {
         final DomainInventory inventory;
         final InteriorGraph graph;
         final InteriorRouter router;
+        final InteriorCuts cuts;
         final Map<Long, Leg> legs = new HashMap<>();
 
         SimulatedDomain(DomainInventory inventory) {
             this.inventory = inventory;
             graph = new InteriorGraph(inventory);
             router = new InteriorRouter(graph);
+            cuts = router.createCuts();
         }
 
         Leg getLeg(long id) {

@@ -3,19 +3,19 @@ package io.bulkhead.routing;
 import java.util.Arrays;
 
 /** A binary heap. The general-purpose ones test for a comparator in their loops, which the C1 compiler keeps. */
-final class LongMinHeap {
+public final class LongMinHeap {
     private long[] values = new long[256];
     private int size;
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return size == 0;
     }
 
-    void clear() {
+    public void clear() {
         size = 0;
     }
 
-    void add(long value) {
+    public void add(long value) {
         if (size == values.length) {
             values = Arrays.copyOf(values, 2 * size);
         }
@@ -28,7 +28,7 @@ final class LongMinHeap {
         heap[index] = value;
     }
 
-    long removeMin() {
+    public long removeMin() {
         long[] heap = values;
         long min = heap[0];
         int count = --size;

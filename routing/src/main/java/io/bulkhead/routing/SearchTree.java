@@ -16,8 +16,6 @@ public final class SearchTree {
     private static final long NO_COST = Long.MAX_VALUE;
 
     private static final ThreadLocal<SearchTree> THREAD_TREE = ThreadLocal.withInitial(() -> new SearchTree(0));
-    private static final ThreadLocal<SearchTree> BACKWARD_THREAD_TREE =
-            ThreadLocal.withInitial(() -> new SearchTree(0));
 
     private final LongMinHeap queue = new LongMinHeap();
     private final long[] costs;
@@ -36,19 +34,10 @@ public final class SearchTree {
 
     /** Returns a tree of at least {@code nodeCount} nodes that all searches on the calling thread share. */
     public static SearchTree getThreadTree(int nodeCount) {
-        return getTree(THREAD_TREE, nodeCount);
-    }
-
-    /** As {@link #getThreadTree}, for a backward search, which alternates with another search. */
-    public static SearchTree getBackwardThreadTree(int nodeCount) {
-        return getTree(BACKWARD_THREAD_TREE, nodeCount);
-    }
-
-    private static SearchTree getTree(ThreadLocal<SearchTree> threadTree, int nodeCount) {
-        if (threadTree.get().getNodeCount() < nodeCount) {
-            threadTree.set(new SearchTree(nodeCount));
+        if (THREAD_TREE.get().getNodeCount() < nodeCount) {
+            THREAD_TREE.set(new SearchTree(nodeCount));
         }
-        return threadTree.get();
+        return THREAD_TREE.get();
     }
 
     public static int getLatencyUs(long cost) {

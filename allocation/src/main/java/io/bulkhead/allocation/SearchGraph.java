@@ -1,0 +1,80 @@
+package io.bulkhead.allocation;
+
+import io.bulkhead.allocation.LinkSearch.End;
+import io.bulkhead.allocation.LinkSearch.Purpose;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** What one flow may use of a view. It runs that flow's searches, on one thread at a time. */
+final class SearchGraph {
+    /** A longer search has probably met an obstacle near its goal, which a search from there finds at once. */
+    private static final int FIRST_EXPANSION_COUNT = 16;
+
+    private static final int SECOND_EXPANSION_COUNT = 48;
+
+    final TopologyView view;
+
+    /** Tests a directed link. */
+    final IntPredicate hasCapacity;
+
+    final FlowCuts cuts;
+
+    /** The direction that finished first in the latest search. */
+    private boolean prefersBackward;
+
+    SearchGraph(TopologyView view, IntPredicate hasCapacity) {
+        this(view, hasCapacity, FlowCuts.NONE);
+    }
+
+    SearchGraph(TopologyView view, IntPredicate hasCapacity, FlowCuts cuts) {
+        this.view = view;
+        this.hasCapacity = hasCapacity;
+        this.cuts = cuts;
+    }
+
+    /**
+     * Returns a path within {@code limitUs}. Without {@code penalized}, it is a shortest path and null proves that none
+     * exists. With it, the path has few of those links and domains, and none whenever that is possible.
+     *
+     * @param directUs the advertised latency of a leg between the two ends, if they are in one domain
+     */
+    @Nullable
+    AbstractPath findPath(
+            End source,
+            End destination,
+            int directUs,
+            PathConstraints constraints,
+            int limitUs,
+            @Nullable PathConstraints penalized) {
+        LinkSearch first = prepareSearch(prefersBackward, source, destination, constraints)
+                .startSearch(prefersBackward ? source : destination, directUs, limitUs, penalized);
+        if (first.expandNodes(FIRST_EXPANSION_COUNT)) {
+            return first.extractPath(source, destination);
+        }
+        LinkSearch second = prepareSearch(!prefersBackward, source, destination, constraints)
+                .startSearch(prefersBackward ? destination : source, directUs, limitUs, penalized);
+        for (int count = prefersBackward ? FIRST_EXPANSION_COUNT : SECOND_EXPANSION_COUNT;
+                !second.expandNodes(count); ) {
+            if (first.expandNodes(prefersBackward ? SECOND_EXPANSION_COUNT : FIRST_EXPANSION_COUNT)) {
+                return first.extractPath(source, destination);
+            }
+        }
+        prefersBackward = !prefersBackward;
+        return second.extractPath(source, destination);
+    }
+
+    private LinkSearch prepareSearch(boolean isBackward, End source, End destination, PathConstraints constraints) {
+        return LinkSearch.prepareSearch(
+                isBackward ? Purpose.BACKWARD : Purpose.FORWARD,
+                this,
+                isBackward ? destination : source,
+                constraints,
+                isBackward);
+    }
+
+    /** See {@link LinkSearch#computeDistancesUs}. */
+    int[] computeDistancesUs(End origin, @Nullable End goal, PathConstraints constraints, boolean isInbound) {
+        return LinkSearch.prepareSearch(Purpose.DISTANCES, this, origin, constraints, isInbound)
+                .computeDistancesUs(goal);
+    }
+}
