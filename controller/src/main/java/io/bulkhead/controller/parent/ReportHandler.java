@@ -103,11 +103,7 @@ public final class ReportHandler {
         report.getUnconfirmedRoutesList().stream()
                 .distinct()
                 .forEach(label -> handleUnconfirmedRoute(child, label, nowNs));
-        for (ReplyBatch replies : report.getRepliesList()) {
-            if (!context.rounds().onReplies(child.number, replies)) {
-                trust.quarantine(child.number, InvalidClaimException.MALFORMED, "the columns of replies do not match");
-            }
-        }
+        handleReplies(child, session, report);
         report.getIngressesList().forEach(status -> handleIngressStatus(child, status, nowNs));
         for (BrokenPath broken : report.getBrokenPathsList()) {
             Flow flow = flows.findByKey(broken.getFlowKey());
@@ -190,6 +186,21 @@ public final class ReportHandler {
         Flow flow = flows.findByKey(flowKey);
         if (flow != null) {
             engine.onHoldLost(flow.owner, child.number, nowNs);
+        }
+    }
+
+    private void handleReplies(Child child, Session session, Report report) {
+        for (ReplyBatch replies : report.getRepliesList()) {
+            if (!context.rounds().onReplies(child.number, replies)) {
+                trust.quarantine(child.number, InvalidClaimException.MALFORMED, "the columns of replies do not match");
+            }
+        }
+        try {
+            if (report.getRepliesCount() > 0 || report.getCutsCount() > 0) {
+                context.rounds().onCuts(child.number, session, report.getCutsList());
+            }
+        } catch (InvalidClaimException e) {
+            trust.quarantine(child.number, e.getKind(), e.getDetail());
         }
     }
 

@@ -1,12 +1,17 @@
 package io.bulkhead.controller.parent.child;
 
+import io.bulkhead.allocation.CutLedger;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.CapacityCut;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.ReplyBatch;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.allocation.ReplyReader;
 import io.bulkhead.protocol.allocation.ReserveWriter;
+import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.InvalidClaimException;
+import io.bulkhead.routing.ReportedCuts;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,7 +19,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Sends every Reserve of this parent, and collects the replies by request ID. */
+/** Sends every Reserve of this parent, and collects the replies by request ID, and the cuts that come with them. */
 public final class ReserveRounds {
     /** A batch with an abandoned round may never be answered. By this age, each of its rounds has timed out. */
     private static final long MAX_AGE_NS = 30_000 * Timing.MS;
@@ -26,7 +31,16 @@ public final class ReserveRounds {
         }
     }
 
+    private final BoundaryTopology topology;
     private final Children children;
+    private final CutLedger cuts;
+
+    /** By child: the latest request that it has answered. */
+    private final long[] answeredRequestIds;
+
+    /** By child: the session that its cuts belong to. */
+    private final @Nullable Session[] cutSessions;
+
     private final NavigableMap<Long, Batch> batchesByFirstId = new TreeMap<>();
     private @Nullable Batch openBatch;
 
@@ -36,8 +50,26 @@ public final class ReserveRounds {
     private long lastRequestId;
     private long requestCount;
 
-    ReserveRounds(Children children) {
+    ReserveRounds(BoundaryTopology topology, Children children) {
+        this.topology = topology;
         this.children = children;
+        cuts = new CutLedger(topology.getDomainCount());
+        cutSessions = new Session[topology.getDomainCount()];
+        answeredRequestIds = new long[topology.getDomainCount()];
+    }
+
+    public CutLedger getCuts() {
+        return cuts;
+    }
+
+    /** Must follow {@link #onReplies} for the same report. */
+    public void onCuts(int domain, Session session, List<CapacityCut> changes) throws InvalidClaimException {
+        if (!session.equals(cutSessions[domain])) {
+            cutSessions[domain] = session;
+            cuts.setCuts(domain, ReportedCuts.NONE, lastRequestId);
+        }
+        int maxGroup = topology.exits[domain].length + topology.getEndpointCount(domain);
+        cuts.setCuts(domain, cuts.getCuts(domain).withChanges(changes, maxGroup), answeredRequestIds[domain]);
     }
 
     public long getRoundCount() {
@@ -72,6 +104,7 @@ public final class ReserveRounds {
     /** Ends the step's batch, before any of its Reserves is sent. */
     public void closeBatch(long nowNs) {
         openBatch = null;
+        cuts.closeBatches();
         while (!batchesByFirstId.isEmpty()
                 && nowNs - batchesByFirstId.firstEntry().getValue().createdNs() > MAX_AGE_NS) {
             batchesByFirstId.pollFirstEntry();
@@ -84,6 +117,7 @@ public final class ReserveRounds {
     }
 
     private void onReply(int domain, long requestId, LegAnswer answer) {
+        answeredRequestIds[domain] = Math.max(answeredRequestIds[domain], Math.min(requestId, lastRequestId));
         Batch batch = findBatch(requestId);
         if (batch != null) {
             batch.rounds().addAnswer((int) (requestId - batch.firstRequestId()), domain, answer);
