@@ -63,6 +63,8 @@ final class FalseCosts implements Tactic {
         if (report.hasCosts()) {
             lowered.setCosts(lowerCosts(lie));
         }
+        lowered.getCutsBuilderList()
+                .forEach(cut -> cut.setFreeKbps(Long.MAX_VALUE).setWidestKbps(Long.MAX_VALUE));
         lowered.getInspectionRepliesBuilderList().forEach(InspectionReply.Builder::clearLegs);
         return BatchEdits.editAnswers(lowered.build(), (answer, requestId) -> {
             List<Integer> terminals = requestedTerminals.remove(requestId);

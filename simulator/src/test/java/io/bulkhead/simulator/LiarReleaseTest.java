@@ -61,6 +61,11 @@ class LiarReleaseTest {
         fixture.deleteFlow(control, 1_000);
         fixture.liar.getScript("b").commandFilter = commands -> BatchEdits.editReserves(
                 commands, reserve -> reserve.getRequestBuilder().clearNodeDisjoint());
+        // Its port groups would show the parent that the legs share a switch.
+        ScriptedLiar.Script script = fixture.liar.getScript("b");
+        script.sendReport(Report.newBuilder()
+                .setCosts(script.helloReport.getCosts().toBuilder().clearPortGroups()));
+        fixture.runForMs(200);
         FlowSpec flow = fixture.putFlow(createNodeDiverseFlow(fixture), 1_000);
         checkState(fixture.getRecord(flow).getState() == FlowState.INSTALLED);
 
