@@ -1,6 +1,8 @@
 package io.bulkhead.controller.parent.allocation;
 
 import com.google.common.collect.Lists;
+import io.bulkhead.allocation.BlockSearch;
+import io.bulkhead.allocation.CutLedger;
 import io.bulkhead.allocation.Negotiation;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.allocation.TopologyView;
@@ -11,21 +13,18 @@ import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.Reserve;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives out the capacity of one ledger. In each step it searches the waiting {@link Demand}s in the order of rank, holds
  * boundary links, asks the children for legs, and grants the demands that have all their legs.
- *
- * <p>Searches run in parallel over copies of the ledger, and their results are admitted in the order of the tasks. So
- * they are the same on every replica, and for any number of threads.
  *
  * <p>A hold can be revoked until its grant. An agreed demand waits for that while more urgent, unresolved demands could
  * fill one of its links, but for one deadline at most. See journal/allocator.md.
@@ -58,11 +57,6 @@ public final class Allocator<T extends Demand> {
         }
     }
 
-    private static final int SEARCHES_PER_TASK = 32;
-
-    /** More tasks would search older residuals, and choose more links that have become full. */
-    private static final int MAX_RUNNING_TASK_COUNT = 16;
-
     /** Keeps a step short, whatever the domains answer. Each search counts as at least one node. */
     private static final int MAX_NODES_PER_STEP = 16_384;
 
@@ -74,13 +68,15 @@ public final class Allocator<T extends Demand> {
     /** How often one demand may lose its holds, or repeat a round, on a child's word. */
     private static final int MAX_DISPLACEMENT_COUNT = 8;
 
-    private record SearchTask<T>(List<T> demands, Runnable join) {}
-
     final HoldLedger holds;
     final UnresolvedDemand unresolved;
 
     private final ParentContext parent;
     private final Listener<T> listener;
+
+    /** Has no cuts for the ledger of a plan, whose holds the children's reports do not include. */
+    private final CutLedger cuts;
+
     private final DemandQueue<T> queue = new DemandQueue<>();
     private final List<T> deferred = new ArrayList<>();
 
@@ -96,6 +92,7 @@ public final class Allocator<T extends Demand> {
         this.parent = parent;
         this.listener = listener;
         holds = new HoldLedger(ledger);
+        cuts = ledger.equals(parent.ledger()) ? parent.rounds().getCuts() : new CutLedger(0);
         unresolved = new UnresolvedDemand(parent.topology().getDomainCount());
         agreed = new GrantQueue<>(
                 holds, unresolved, parent.getSettings().deadlineNs(), this::grantDemand, this::revokeHolds);
@@ -203,63 +200,10 @@ public final class Allocator<T extends Demand> {
         remainingStartCount = maxStartCount;
         searched.forEach(demand -> applyStep(demand, nowNs));
         searched.clear();
-        runSearches(view, nowNs);
+        new BlockSearch<>(new StepDriver(view, nowNs), parent.environment()::forkTask).runSearches(MAX_NODES_PER_STEP);
         startDeferredSearches();
         agreed.decideGrants(outsideDemandKbps, nowNs);
         return queue.peek(maxStartCount > 0) != null;
-    }
-
-    private void runSearches(Supplier<TopologyView> view, long nowNs) {
-        ArrayDeque<SearchTask<T>> tasks = new ArrayDeque<>();
-        int nodeCount = 0;
-        while (true) {
-            while (tasks.size() < MAX_RUNNING_TASK_COUNT
-                    && nodeCount < MAX_NODES_PER_STEP
-                    && queue.peek(remainingStartCount > 0) != null) {
-                List<T> demands = takeDemands(nowNs);
-                if (!demands.isEmpty()) {
-                    tasks.add(startTask(demands, view.get(), tasks.isEmpty()));
-                }
-            }
-            SearchTask<T> oldest = tasks.poll();
-            if (oldest == null) {
-                return;
-            }
-            oldest.join().run();
-            for (T demand : oldest.demands()) {
-                nodeCount += Math.max(1, demand.nodeCount);
-                applyStep(demand, nowNs);
-            }
-        }
-    }
-
-    /** Returns the next demands, which have one rank. */
-    private List<T> takeDemands(long nowNs) {
-        List<T> demands = new ArrayList<>(SEARCHES_PER_TASK);
-        for (T demand = queue.peek(remainingStartCount > 0);
-                demand != null
-                        && demands.size() < SEARCHES_PER_TASK
-                        && (demands.isEmpty() || demand.rank == demands.get(0).rank);
-                demand = queue.peek(remainingStartCount > 0)) {
-            queue.removeFirst(remainingStartCount > 0);
-            setState(demand, State.SEARCHING);
-            if (demand.negotiation == null) {
-                remainingStartCount--;
-                demand.negotiation = listener.startDemand(demand, nowNs);
-            }
-            if (demand.negotiation != null) {
-                demands.add(demand);
-            }
-        }
-        return demands;
-    }
-
-    /** A task that {@code isJoinedNext} would gain nothing from another thread. */
-    private SearchTask<T> startTask(List<T> demands, TopologyView view, boolean isJoinedNext) {
-        long[] availableKbps = holds.copyAvailableKbps(demands.get(0).rank);
-        Runnable searches = () -> demands.forEach(demand -> demand.search(view, availableKbps));
-        return new SearchTask<>(
-                demands, isJoinedNext ? searches : parent.environment().forkTask(searches));
     }
 
     private void startDeferredSearches() {
@@ -298,8 +242,9 @@ public final class Allocator<T extends Demand> {
     }
 
     private void sendRequests(T demand, Step.Ask ask, long nowNs) {
-        if (!demand.isDryRun() && !holds.tryHold(demand, ask.directedLinks())) {
+        if (!demand.isDryRun() && !(holds.tryHold(demand, ask.directedLinks()) && cuts.hasRoom(ask.charge()))) {
             Negotiation negotiation = Objects.requireNonNull(demand.negotiation);
+            holds.release(demand);
             negotiation.discardHolds();
             negotiation.recordContention(holds.copyAvailableKbps(demand.rank));
             queueDemand(demand);
@@ -323,6 +268,9 @@ public final class Allocator<T extends Demand> {
         demand.round = parent.rounds()
                 .beginRound(
                         template, ask.requests(), (round, lastDomain) -> onAnswered(demand, round, lastDomain), nowNs);
+        if (!demand.isDryRun()) {
+            cuts.addCharge(ask.charge(), parent.rounds().getRoundCount());
+        }
     }
 
     private void onAnswered(T demand, Round round, int lastDomain) {
@@ -384,5 +332,51 @@ public final class Allocator<T extends Demand> {
             listener.onGrantDelayed(demand, demand.tightestTransitDomain, demand.transitWaitEndNs - demand.agreedNs);
         }
         listener.onFinished(demand, step, parent.getTimeNs());
+    }
+
+    /** The searches of one step. */
+    private final class StepDriver implements BlockSearch.Driver<T> {
+        private final Supplier<TopologyView> view;
+        private final long nowNs;
+
+        StepDriver(Supplier<TopologyView> view, long nowNs) {
+            this.view = view;
+            this.nowNs = nowNs;
+        }
+
+        /** The demands of one block have one rank. */
+        @Override
+        public List<T> pollDemands(int maxCount) {
+            List<T> demands = new ArrayList<>(maxCount);
+            for (T demand = queue.peek(remainingStartCount > 0);
+                    demand != null
+                            && demands.size() < maxCount
+                            && (demands.isEmpty() || demand.rank == demands.get(0).rank);
+                    demand = queue.peek(remainingStartCount > 0)) {
+                queue.removeFirst(remainingStartCount > 0);
+                setState(demand, State.SEARCHING);
+                if (demand.negotiation == null) {
+                    remainingStartCount--;
+                    demand.negotiation = listener.startDemand(demand, nowNs);
+                }
+                if (demand.negotiation != null) {
+                    demands.add(demand);
+                }
+            }
+            return demands;
+        }
+
+        @Override
+        public ToIntFunction<T> createSearcher(List<T> demands) {
+            TopologyView blockView = view.get();
+            long[] availableKbps = holds.copyAvailableKbps(demands.get(0).rank);
+            CutLedger.Snapshot snapshot = cuts.createSnapshot();
+            return demand -> demand.search(blockView, availableKbps, snapshot);
+        }
+
+        @Override
+        public void admitDemand(T demand) {
+            applyStep(demand, nowNs);
+        }
     }
 }

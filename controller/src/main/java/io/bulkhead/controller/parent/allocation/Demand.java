@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.allocation;
 
+import io.bulkhead.allocation.CutLedger;
 import io.bulkhead.allocation.Negotiation;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.allocation.TopologyView;
@@ -62,9 +63,6 @@ public abstract class Demand {
     /** Written by a search on any thread, and read after its task has finished. */
     @Nullable
     Step step;
-
-    /** Of the search that set {@link #step}. */
-    int nodeCount;
 
     /** The round whose answers are awaited, or null. */
     @Nullable
@@ -180,8 +178,8 @@ public abstract class Demand {
         }
     }
 
-    /** Runs on any thread. */
-    void search(TopologyView view, long[] availableKbps) {
+    /** Runs on any thread, and returns the node count. */
+    int search(TopologyView view, long[] availableKbps, CutLedger.Snapshot cuts) {
         Negotiation running = Objects.requireNonNull(negotiation);
         if (hasLostHolds) {
             running.discardHolds();
@@ -196,7 +194,8 @@ public abstract class Demand {
         }
         hasLostHolds = false;
         answeredRound = null;
+        running.setCuts(cuts);
         step = running.advanceBriefly(view, availableKbps);
-        nodeCount = running.getLastNodeCount();
+        return running.getLastNodeCount();
     }
 }
