@@ -170,7 +170,7 @@ final class LinkSearch {
             int entry = exits[port] ^ 1;
             if (constraints.avoidsLink(entry)
                     || !graph.view.isUsable(entry)
-                    || (hasMetFullEntry && lastLegsUs[port] <= limitUs && !graph.hasCapacity.test(entry))) {
+                    || (hasMetFullEntry && lastLegsUs[port] <= limitUs && !hasCapacity(entry))) {
                 lastLegsUs[port] = Latency.UNREACHABLE;
             }
             hash = 31 * hash + lastLegsUs[port];
@@ -336,9 +336,13 @@ final class LinkSearch {
                 || (goalTree != null && domain != goalDomain && constraints.avoidsDomain(domain))) {
             return false;
         }
-        boolean hasCapacity = graph.hasCapacity.test(isInbound ? exit ^ 1 : exit);
+        boolean hasCapacity = hasCapacity(exit);
         hasMetFullEntry |= !hasCapacity && domain == goalDomain && goalTree != null;
         return hasCapacity;
+    }
+
+    private boolean hasCapacity(int node) {
+        return graph.hasCapacity.test(isInbound ? node ^ 1 : node);
     }
 
     private void setLabel(int node, long cost, long key, int predecessor) {

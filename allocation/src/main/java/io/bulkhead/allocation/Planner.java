@@ -14,6 +14,7 @@ import io.bulkhead.routing.Refusals;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -191,7 +192,7 @@ final class Planner {
     private List<AbstractPath> listCreditedPaths(TopologyView view) {
         List<AbstractPath> paths = new ArrayList<>();
         for (PathRecord held : options.heldPaths()) {
-            if (!held.equals(survivor)) {
+            if (!Objects.equals(held, survivor)) {
                 paths.add(demand.resolvePath(view, held));
             }
         }

@@ -55,6 +55,10 @@ class CompletenessTest {
     private static List<FlatPath> placeAndCheck(
             SimulatedNetwork simulation, FlowSpec spec, List<FlatPath> heldPaths, @Nullable FlatPath survivor) {
         ExhaustiveSearch reference = new ExhaustiveSearch(simulation, spec, heldPaths, new BitSet());
+        // Every other search has outdated cuts.
+        if (spec.getMaxLatencyUs() % 2 == 0) {
+            simulation.reportCuts();
+        }
         Outcome outcome = simulation.routeFlow(spec, heldPaths, survivor);
 
         assertThat(outcome.refusal() == null).as(() -> spec + ": " + outcome).isEqualTo(reference.hasSolution());

@@ -10,9 +10,11 @@ import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.Site;
 import io.bulkhead.protocol.AccessCosts;
 import io.bulkhead.protocol.CostAdvertisement;
+import io.bulkhead.protocol.UplinkCosts;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.InvalidClaimException;
 import io.bulkhead.routing.Latency;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -103,5 +105,31 @@ class DomainCostsTest {
                 advertisement -> advertisement.getAccessCostsBuilder(0).addLatenciesUs(1));
         assertRejected(
                 kind, "duplicate endpoint 0", advertisement -> advertisement.addAccessCosts(VALID.getAccessCosts(0)));
+    }
+
+    @Test
+    void rejectsMalformedGroupsAndUplinks() {
+        String kind = InvalidClaimException.MALFORMED;
+        UplinkCosts uplink = UplinkCosts.newBuilder()
+                .setId(1)
+                .addAllLatenciesUs(List.of(1, 1))
+                .build();
+        assertRejected(kind, "port_groups has 1 values", advertisement -> advertisement.addPortGroups(1));
+        assertRejected(
+                kind,
+                "uplinks has 9 values",
+                advertisement -> advertisement.getAccessCostsBuilder(0).addAllUplinks(Collections.nCopies(9, uplink)));
+        assertRejected(
+                kind,
+                "uplink ID is 0",
+                advertisement -> advertisement
+                        .getAccessCostsBuilder(0)
+                        .addUplinks(uplink.toBuilder().clearId()));
+        assertRejected(
+                kind,
+                "uplinks.latencies_us has 3 values",
+                advertisement -> advertisement
+                        .getAccessCostsBuilder(0)
+                        .addUplinks(uplink.toBuilder().addLatenciesUs(1)));
     }
 }

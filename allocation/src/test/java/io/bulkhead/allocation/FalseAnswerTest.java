@@ -2,18 +2,26 @@ package io.bulkhead.allocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.bulkhead.allocation.SimulatedNetwork.InvalidAnswerException;
 import io.bulkhead.allocation.SimulatedNetwork.Outcome;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.AccessCosts;
+import io.bulkhead.protocol.CapacityCut;
+import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.UplinkCosts;
 import io.bulkhead.routing.Latency;
+import io.bulkhead.routing.ReportedCuts;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Whatever one domain answers, a negotiation ends, blames no other domain, and finds the paths that avoid it. */
@@ -54,6 +62,64 @@ class FalseAnswerTest {
             }
         }
         assertThat(invalidCount).isPositive();
+    }
+
+    @Test
+    void falseCutsAndPortGroupsNeverHidePathsThatAvoidTheirDomain() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            Random random = new Random(seed);
+            SimulatedNetwork simulation = new SimulatedNetwork(RandomNetworks.createNetwork(random));
+            int faultyDomain = random.nextInt(simulation.domains.size());
+            BitSet blockedDomains = new BitSet();
+            blockedDomains.set(faultyDomain);
+            boolean hasFalseCosts = random.nextBoolean();
+            simulation.cutFilter = (domain, cuts) -> domain == faultyDomain ? createFalseCuts(random) : cuts;
+            simulation.advertisementFilter =
+                    (domain, costs) -> domain == faultyDomain && hasFalseCosts ? falsifyCosts(random, costs) : costs;
+            simulation.reportCuts();
+            for (int index = 0; index < FLOW_COUNT; index++) {
+                FlowSpec spec = RandomNetworks.createFlow(random, simulation.network);
+                // Cuts alone hide no path at all.
+                ExhaustiveSearch reference = new ExhaustiveSearch(
+                        simulation, spec, List.of(), hasFalseCosts ? blockedDomains : new BitSet());
+
+                Outcome outcome = simulation.negotiateFlow(spec, List.of(), null, !reference.needsPair());
+
+                if (reference.hasSolution()) {
+                    assertThat(outcome.refusal())
+                            .as("seed %d, flow %d", seed, index)
+                            .isNull();
+                }
+            }
+        }
+    }
+
+    private static List<CapacityCut> createFalseCuts(Random random) {
+        return IntStream.range(0, random.nextInt(ReportedCuts.MAX_CUT_COUNT + 1))
+                .mapToObj(index -> CapacityCut.newBuilder()
+                        .setIndex(index)
+                        .setGroups(ByteString.copyFrom(Ints.toByteArray(random.nextInt())))
+                        .setFreeKbps(random.nextLong(-1, 2_000))
+                        .setWidestKbps(random.nextLong(-1, 2_000))
+                        .build())
+                .toList();
+    }
+
+    private static CostAdvertisement falsifyCosts(Random random, CostAdvertisement costs) {
+        CostAdvertisement.Builder falsified = costs.toBuilder();
+        for (int index = 0; index < costs.getPortsCount(); index++) {
+            falsified.setPortGroups(index, random.nextInt(-1, 3));
+        }
+        for (AccessCosts.Builder access : falsified.getAccessCostsBuilderList()) {
+            access.setGroup(random.nextInt(-1, 3));
+            for (UplinkCosts.Builder uplink : access.getUplinksBuilderList()) {
+                uplink.clearLatenciesUs()
+                        .addAllLatenciesUs(random.ints(costs.getPortsCount(), -1, 40)
+                                .boxed()
+                                .toList());
+            }
+        }
+        return falsified.build();
     }
 
     @Test

@@ -60,6 +60,7 @@ final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Fl
     LongSupplier clock = System::nanoTime;
     long requestCount;
     long nodeCount;
+    long contentionCount;
 
     private final SimulatedNetwork simulation;
     private final BlockSearch<Flow> search;
@@ -200,6 +201,7 @@ final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Fl
         nodeCount += flow.negotiation.getLastNodeCount();
         if (flow.step instanceof Step.Ask ask) {
             if (!simulation.cutLedger.hasRoom(ask.charge()) || !flow.holds.tryHoldLinks(ask, flow.paths)) {
+                contentionCount++;
                 contended.add(flow);
                 flow.negotiation.discardHolds();
                 flow.negotiation.recordContention(simulation.boundaryResidualsKbps);

@@ -74,6 +74,74 @@ class NegotiationTest {
     }
 
     @Test
+    void avoidsAFullCutInTheFirstRound() {
+        SimulatedNetwork simulation = createDiamond();
+        installFlow(simulation, createFlow("b1", "b2", 100));
+        simulation.reportCuts();
+
+        Outcome outcome = routeFlow(simulation, createFlow("a1", "d1", 500));
+
+        assertThat(formatPaths(simulation, outcome)).containsExactly("a1-c1 c1-c2 c2-d1");
+        assertThat(outcome.roundCount()).isEqualTo(1);
+    }
+
+    @Test
+    void countsARequestInItsCutsUntilItIsAnswered() {
+        SimulatedNetwork simulation = createDiamond();
+        simulation.reportCuts();
+        CutLedger cuts = simulation.cutLedger;
+        Step.Ask first = askWithCuts(simulation);
+
+        cuts.addCharge(first.charge(), 7);
+        cuts.closeBatches();
+        cuts.setCuts(1, cuts.getCuts(1), 6);
+
+        assertThat(cuts.hasRoom(first.charge())).isFalse();
+        assertThat(askWithCuts(simulation).domains().stream()).containsExactly(0, 2, 3);
+        cuts.setCuts(1, cuts.getCuts(1), 7);
+        assertThat(cuts.hasRoom(first.charge())).isTrue();
+        assertThat(askWithCuts(simulation).domains().stream()).containsExactly(0, 1, 3);
+    }
+
+    private static Step.Ask askWithCuts(SimulatedNetwork simulation) {
+        Negotiation negotiation = new Negotiation(
+                createFlow("a1", "d1", 500),
+                new Negotiation.Options(List.of(), null, false, new BitSet(), new BitSet()));
+        negotiation.setCuts(simulation.cutLedger.createSnapshot());
+        return (Step.Ask) negotiation.advance(simulation.getView(), simulation.boundaryResidualsKbps);
+    }
+
+    @Test
+    void separatesPortsOnOneSwitchInTheFirstRound() {
+        SimulatedNetwork simulation = new NetworkBuilder()
+                .addLink("a1", "b1", 1)
+                .addLink("b1", "d1", 1)
+                .addLink("a1", "c1", 1)
+                .addLink("c1", "b1", 1)
+                .addLink("b1", "e1", 1)
+                .addLink("e1", "d1", 1)
+                .addLink("a1", "d1", 50)
+                .build();
+
+        Outcome outcome = routeFlow(simulation, createFlow("a1", "d1", 100, Diversity.NODE));
+
+        assertThat(formatPaths(simulation, outcome)).containsExactly("a1-b1 b1-d1", "a1-d1");
+        assertThat(outcome.roundCount()).isEqualTo(1);
+    }
+
+    @Test
+    void findsThePartnerOverTheOtherUplinkInTheFirstRound() {
+        SimulatedNetwork simulation = createRing();
+        FlowSpec spec = createFlow("a1", "b1", 1000, Diversity.LINK);
+        FlatPath survivor = routeFlow(simulation, spec).paths().get(0);
+
+        Outcome outcome = simulation.routeFlow(spec, List.of(survivor), survivor);
+
+        assertThat(formatPaths(simulation, outcome)).containsExactly("a1-a2 a2-b1", "a1-a3 a3-b2 b2-b1");
+        assertThat(outcome.roundCount()).isEqualTo(1);
+    }
+
+    @Test
     void findsAPairThatReentersTheSourceDomainAfterACorrection() {
         SimulatedNetwork simulation = new NetworkBuilder()
                 .addLink("a0", "a1", 1468)
@@ -139,10 +207,9 @@ class NegotiationTest {
         assertThat(outcome.paths().get(0).record().hasRoute()).isFalse();
     }
 
-    @Test
-    void choosesThePortsWithTheShortestRealPair() {
-        // Both of the nearest ports are on a2, and a second path to a2 has to go around the ring.
-        SimulatedNetwork simulation = new NetworkBuilder()
+    /** Both of the nearest ports are on a2, and a second path to a2 has to go around the ring. */
+    private static SimulatedNetwork createRing() {
+        return new NetworkBuilder()
                 .addLink("a1", "a2", 10)
                 .addLink("a1", "a3", 20)
                 .addLink("a3", "a2", 100)
@@ -151,10 +218,16 @@ class NegotiationTest {
                 .addLink("a3", "b2", 10)
                 .addLink("b2", "b1", 1)
                 .build();
+    }
+
+    @Test
+    void choosesThePortsWithTheShortestRealPair() {
+        SimulatedNetwork simulation = createRing();
 
         Outcome outcome = routeFlow(simulation, createFlow("a1", "b1", 1000, Diversity.LINK));
 
         assertThat(formatPaths(simulation, outcome)).containsExactly("a1-a2 a2-b1", "a1-a3 a3-b2 b2-b1");
+        assertThat(outcome.roundCount()).isEqualTo(1);
     }
 
     @Test

@@ -19,10 +19,19 @@ final class RandomNetworks {
     private RandomNetworks() {}
 
     static Network createNetwork(Random random) {
+        return createNetwork(random, random.nextInt(2, 6), 1, 12);
+    }
+
+    /** Too large to enumerate. */
+    static Network createLargeNetwork(Random random) {
+        return createNetwork(random, 20, 3, 60);
+    }
+
+    private static Network createNetwork(Random random, int domainCount, int linkFactor, int endpointCount) {
         List<Domain> domains = new ArrayList<>();
         List<Switch> switches = new ArrayList<>();
         List<Link> links = new ArrayList<>();
-        for (int domainCount = random.nextInt(2, 6); domains.size() < domainCount; ) {
+        while (domains.size() < domainCount) {
             String domain = "d" + domains.size();
             domains.add(new Domain(domain, null, null));
             int firstSwitch = switches.size();
@@ -34,11 +43,11 @@ final class RandomNetworks {
                 addLink(random, links, switches.subList(firstSwitch, switches.size()));
             }
         }
-        for (int index = random.nextInt(domains.size(), 3 * domains.size() + 1); index > 0; index--) {
+        for (int index = linkFactor * random.nextInt(domains.size(), 3 * domains.size() + 1); index > 0; index--) {
             addLink(random, links, switches);
         }
         List<Endpoint> endpoints = new ArrayList<>();
-        for (int index = 0; index < 12; index++) {
+        for (int index = 0; index < endpointCount; index++) {
             endpoints.add(
                     new Endpoint("e" + index, pickElement(random, switches).id(), 0x0a000001 + index));
         }

@@ -13,6 +13,8 @@ import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.CapacityCut;
+import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
@@ -53,6 +55,12 @@ final class SimulatedNetwork {
 
     /** Changes the answer of a domain on its way to the parent. */
     BiFunction<Integer, LegAnswer, LegAnswer> answerFilter = (domain, answer) -> answer;
+
+    /** As {@link #answerFilter}. */
+    BiFunction<Integer, CostAdvertisement, CostAdvertisement> advertisementFilter = (domain, costs) -> costs;
+
+    /** As {@link #answerFilter}. */
+    BiFunction<Integer, List<CapacityCut>, List<CapacityCut>> cutFilter = (domain, cuts) -> cuts;
 
     final long[] boundaryResidualsKbps;
     final CutLedger cutLedger;
@@ -112,7 +120,9 @@ final class SimulatedNetwork {
             int maxGroup = topology.exits[domain].length + topology.getEndpointCount(domain);
             try {
                 cutLedger.setCuts(
-                        domain, cutLedger.getCuts(domain).withChanges(cuts.takeChanges(), maxGroup), Long.MAX_VALUE);
+                        domain,
+                        cutLedger.getCuts(domain).withChanges(cutFilter.apply(domain, cuts.takeChanges()), maxGroup),
+                        Long.MAX_VALUE);
             } catch (InvalidClaimException exception) {
                 throw new AssertionError("honest cuts were rejected", exception);
             }
@@ -133,7 +143,10 @@ final class SimulatedNetwork {
                 costs[domain] = unavailableDomains.get(domain)
                         ? null
                         : DomainCosts.parse(
-                                topology, domain, domains.get(domain).router.computeAdvertisement());
+                                topology,
+                                domain,
+                                advertisementFilter.apply(
+                                        domain, domains.get(domain).router.computeAdvertisement()));
             } catch (InvalidClaimException exception) {
                 throw new AssertionError("an honest advertisement was rejected", exception);
             }
