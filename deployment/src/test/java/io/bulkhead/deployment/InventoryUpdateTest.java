@@ -73,6 +73,16 @@ final class InventoryUpdateTest {
     }
 
     @Test
+    void hostMtuReachesADomainWithoutDisruption() throws IOException {
+        Update update = renumber(TWO_DOMAINS.replace("\"domains\": [", "\"host_mtu\": 1492, \"domains\": ["));
+
+        assertThat(InventoryDiff.compare(north, update.north))
+                .singleElement()
+                .hasToString("modify setting host_mtu (1500 -> 1492)")
+                .matches(change -> !change.isDisruptive());
+    }
+
+    @Test
     void planBudgetOfZeroReachesTheParent() throws IOException {
         Update update = renumber(TWO_DOMAINS.replace("\"domains\": [", "\"plan_budget\": 0, \"domains\": ["));
 

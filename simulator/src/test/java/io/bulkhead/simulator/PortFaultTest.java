@@ -9,6 +9,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.Findings;
 import io.bulkhead.protocol.FlowHealth.Cause;
@@ -150,6 +151,23 @@ class PortFaultTest {
         fixture.runForMs(9_000);
 
         assertHealth(fixture, flow, Level.DEGRADED, Cause.STANDBY_FAILED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1492, 1514, false", "1493, 1514, true", "9000, 9018, true", "9000, 9022, false"})
+    void hostMtuSetsTheSizeThatLinksMustPass(int hostMtu, int maxFrameLength, boolean expectsAlarm) {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> switches = builder.addDomain("a", 2);
+        builder.addLink(switches.get(0), switches.get(1), 100, TestNetworks.WIDE_KBPS, List.of());
+        ContainmentFixture fixture = new ContainmentFixture(builder.build().withHostMtu(hostMtu));
+
+        fixture.simulation.fabric().setFrameFilter((wire, frame) -> frame.getLength() <= maxFrameLength);
+        fixture.runForMs(16_000);
+
+        assertThat(Objects.requireNonNull(fixture.simulation.getOperator().findOverview())
+                        .getAlarmsList())
+                .extracting(Alarm::getKind)
+                .isEqualTo(expectsAlarm ? List.of("interior_link_mtu_too_small") : List.of());
     }
 
     /** The hosts send only frames that the link drops, on routes that have only b in common. */

@@ -7,6 +7,7 @@ import io.bulkhead.deployment.inventory.InventoryChange.Operation;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.network.LinkCapacities;
+import io.bulkhead.model.network.Network;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,7 +37,13 @@ public final class InventoryDiff {
     }
 
     public static List<InventoryChange> compare(DomainInventory previous, DomainInventory next) {
-        return compare(indexElements(previous), indexElements(next));
+        List<InventoryChange> changes = compare(indexElements(previous), indexElements(next));
+        compareSetting(
+                "host_mtu",
+                Integer.toString(Network.getHostMtu(previous)),
+                Integer.toString(Network.getHostMtu(next)),
+                changes);
+        return changes;
     }
 
     /** Lists the private SRLGs that become shared. That modifies no element, so {@link #compare} omits it. */

@@ -166,6 +166,7 @@ public final class InventoryNumbers {
         return DomainInventory.newBuilder()
                 .setId(split.getId())
                 .setLegIdKey(previous.getLegIdKey())
+                .setHostMtu(split.getHostMtu())
                 .setRevision(previous.getRevision())
                 .setNextSwitchNumber(switches.getNextNumber())
                 .setNextLinkNumber(links.getNextNumber())

@@ -66,7 +66,10 @@ final class InventorySplitter {
                 .setNumber(domains.size())
                 .setId(domain.id())
                 .setKind(Objects.requireNonNullElse(domain.kind(), "")));
-        domains.add(DomainInventory.newBuilder().setId(domain.id()).setLegIdKey(legIdKey));
+        domains.add(DomainInventory.newBuilder()
+                .setId(domain.id())
+                .setLegIdKey(legIdKey)
+                .setHostMtu(network.hostMtu() == Network.DEFAULT_HOST_MTU ? 0 : network.hostMtu()));
     }
 
     private void addSwitch(Switch element) {

@@ -1,5 +1,6 @@
 package io.bulkhead.model.network;
 
+import io.bulkhead.model.DomainInventory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,6 +16,8 @@ import java.util.Set;
  * that take an ID throw an {@link IllegalArgumentException} if there is no such element.
  */
 public final class Network {
+    public static final int DEFAULT_HOST_MTU = 1500;
+
     /** The value of a datapath ID, port or MAC address that the network is to assign. */
     public static final int UNASSIGNED = 0;
 
@@ -33,6 +36,7 @@ public final class Network {
     private final List<Endpoint> endpoints;
     private final int auditLogMib;
     private final OptionalInt planBudget;
+    private final int hostMtu;
     private final IdIndex domainIndex;
     private final IdIndex switchIndex;
     private final IdIndex linkIndex;
@@ -41,7 +45,7 @@ public final class Network {
 
     /** Throws an {@link IllegalArgumentException} that names the invalid elements, fields and values. */
     public Network(List<Domain> domains, List<Switch> switches, List<Link> links, List<Endpoint> endpoints) {
-        this(domains, switches, links, endpoints, 0, OptionalInt.empty());
+        this(domains, switches, links, endpoints, 0, OptionalInt.empty(), DEFAULT_HOST_MTU);
     }
 
     private Network(
@@ -50,7 +54,9 @@ public final class Network {
             List<Link> links,
             List<Endpoint> endpoints,
             int auditLogMib,
-            OptionalInt planBudget) {
+            OptionalInt planBudget,
+            int hostMtu) {
+        this.hostMtu = hostMtu;
         this.planBudget = planBudget;
         this.auditLogMib = auditLogMib;
         domainIndex = new IdIndex("domain", domains, Domain::id);
@@ -98,7 +104,7 @@ public final class Network {
     }
 
     public Network withAuditLogMib(int sizeMib) {
-        return new Network(domains, switches, links, endpoints, sizeMib, planBudget);
+        return new Network(domains, switches, links, endpoints, sizeMib, planBudget, hostMtu);
     }
 
     /** Returns the number of contingency plan entries for each flow, if it is not the default. */
@@ -107,11 +113,24 @@ public final class Network {
     }
 
     public Network withPlanBudget(int entriesPerFlow) {
-        return new Network(domains, switches, links, endpoints, auditLogMib, OptionalInt.of(entriesPerFlow));
+        return new Network(domains, switches, links, endpoints, auditLogMib, OptionalInt.of(entriesPerFlow), hostMtu);
+    }
+
+    /** Returns the size of the largest IP packet that every link must pass, in bytes. */
+    public int hostMtu() {
+        return hostMtu;
+    }
+
+    public Network withHostMtu(int sizeBytes) {
+        return new Network(domains, switches, links, endpoints, auditLogMib, planBudget, sizeBytes);
+    }
+
+    public static int getHostMtu(DomainInventory inventory) {
+        return inventory.getHostMtu() == 0 ? DEFAULT_HOST_MTU : inventory.getHostMtu();
     }
 
     public Network withLinks(List<Link> newLinks) {
-        return new Network(domains, switches, newLinks, endpoints, auditLogMib, planBudget);
+        return new Network(domains, switches, newLinks, endpoints, auditLogMib, planBudget, hostMtu);
     }
 
     /** Returns the SRLG IDs in order of first use. */

@@ -26,6 +26,9 @@ public final class NetworkFile {
     /** The parent keeps the audit log in memory. */
     private static final int MAX_AUDIT_LOG_MIB = 256;
 
+    private static final int MIN_HOST_MTU = 576;
+    private static final int MAX_HOST_MTU = 9_216;
+
     private static final List<String> DOMAIN_KINDS = List.of("substation", "carrier");
 
     private NetworkFile() {}
@@ -46,10 +49,14 @@ public final class NetworkFile {
 
     private static Network read(Path file, boolean isWorkload) throws IOException {
         return JsonFiles.readObject(file, fields -> {
-            fields.checkFieldNames("domains", "switches", "links", "endpoints", "plan_budget", "audit_log_mib");
+            fields.checkFieldNames(
+                    "domains", "switches", "links", "endpoints", "plan_budget", "audit_log_mib", "host_mtu");
             Network network = parseElements(fields, isWorkload);
             if (fields.has("plan_budget")) {
                 network = network.withPlanBudget(fields.getInt("plan_budget", 0, Network.MAX_PLAN_BUDGET));
+            }
+            if (fields.has("host_mtu")) {
+                network = network.withHostMtu(fields.getInt("host_mtu", MIN_HOST_MTU, MAX_HOST_MTU));
             }
             return fields.has("audit_log_mib")
                     ? network.withAuditLogMib(fields.getInt("audit_log_mib", 1, MAX_AUDIT_LOG_MIB))
@@ -79,6 +86,9 @@ public final class NetworkFile {
         addAll(root.putArray("endpoints"), network.endpoints(), NetworkFile::formatEndpoint);
         if (network.auditLogMib() != 0) {
             root.put("audit_log_mib", network.auditLogMib());
+        }
+        if (network.hostMtu() != Network.DEFAULT_HOST_MTU) {
+            root.put("host_mtu", network.hostMtu());
         }
         network.planBudget().ifPresent(budget -> root.put("plan_budget", budget));
         return root;

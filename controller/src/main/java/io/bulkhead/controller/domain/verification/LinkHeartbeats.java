@@ -1,6 +1,7 @@
 package io.bulkhead.controller.domain.verification;
 
 import io.bulkhead.controller.domain.state.Interior;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.openflow.DataPlane;
 import java.util.BitSet;
 import java.util.List;
@@ -40,7 +41,7 @@ final class LinkHeartbeats {
         this.dataPlane = dataPlane;
         this.ports = ports;
         this.directions = directions;
-        hostFrameLength = ETHERNET_HEADER_LENGTH + 1500;
+        hostFrameLength = ETHERNET_HEADER_LENGTH + Network.getHostMtu(interior.inventory);
     }
 
     void startRound(long round) {
