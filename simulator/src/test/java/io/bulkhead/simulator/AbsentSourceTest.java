@@ -49,7 +49,6 @@ class AbsentSourceTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void isolatedSourceSelectsItsStandbyAfterARestartOfTheParent() {
         CutFlow cutFlow = createFlowThatMissedItsNotice("", false, "a");
         cutFlow.fixture().cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 1_000 * MS, true);

@@ -18,7 +18,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LongRouteTest {
     @ParameterizedTest
@@ -40,15 +39,20 @@ class LongRouteTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void parentRestartDuringAMoveDropsNoPacketOnTheOldPath() {
-        checkState(countPacketsLostInMove(false) == 0);
+        checkState(countPacketsLostInMove(false, false) == 0);
 
-        assertThat(countPacketsLostInMove(true)).as("the lost packets").isZero();
+        assertThat(countPacketsLostInMove(true, false)).as("the lost packets").isZero();
+    }
+
+    /** The put has another port, so the record of the old flow is gone at the restart. */
+    @Test
+    void parentRestartDropsNoPacketOnThePathOfAReplacedFlow() {
+        assertThat(countPacketsLostInMove(true, true)).as("the lost packets").isZero();
     }
 
     /** The flow moves from b to c while its packets are on the interior link of b, which has 8 s of latency. */
-    private static int countPacketsLostInMove(boolean restartsParent) {
+    private static int countPacketsLostInMove(boolean restartsParent, boolean changesMatch) {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST,
                 Map.of(),
@@ -67,13 +71,15 @@ class LongRouteTest {
             fixture.fabric.sendPacket(FlowKey.of(flow), (wires, outcome) -> outcomes.add(outcome));
         }
 
-        fixture.putFlow(builder.setExcludeDomains(0, "b"), 500);
-        checkState(fixture.isRoutedThrough(flow, "c"));
+        FlowSpec moved = fixture.putFlow(
+                builder.setExcludeDomains(0, "b").setPort(flow.getPort() + (changesMatch ? 1 : 0)), 500);
+        checkState(fixture.isRoutedThrough(moved, "c"));
         if (restartsParent) {
             fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 0, false);
         }
-        fixture.runForMs(10_000);
+        fixture.runForMs(15_000);
 
+        checkState(fixture.getParentMetric("bulkhead_routes") == 1);
         return sentCount - Collections.frequency(outcomes, Packet.DELIVERED);
     }
 

@@ -123,7 +123,6 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         batch = context.batch();
         counters = context.counters();
         records = new ChildRecords(context, store);
-        engine.recovery.orphans.table.restoreDiscards(store);
         children = context.children();
         witnesses = new LogWitnesses(children.getAll().size());
         network = context.network();

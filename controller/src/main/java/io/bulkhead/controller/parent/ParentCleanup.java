@@ -44,6 +44,12 @@ public final class ParentCleanup {
                 LogBatch.INHERITED_ROUTE_TABLE,
                 InheritedRouteRecord.parser(),
                 (key, stored) -> cleanup.hasLinks(stored.getRoute()) ? stored : null);
+        cleaner.cleanTable(
+                LogBatch.FAILED_ROUTE_TABLE,
+                RouteRecord.parser(),
+                (key, route) -> cleanup.hasLinks(route) ? route : null);
+        cleaner.cleanTable(
+                LogBatch.DRAINING_PATH_TABLE, FlowRecord.parser(), (key, flow) -> cleanup.cleanDrainingPath(flow));
         // Without an activation, a new controller deletes the entries unread.
         if (!store.getTable(LogBatch.ACTIVATION_TABLE).isEmpty()) {
             cleaner.cleanTable(
@@ -85,6 +91,12 @@ public final class ParentCleanup {
             cleaned.setState(FlowState.PENDING);
         }
         return cleaned.build();
+    }
+
+    private @Nullable FlowRecord cleanDrainingPath(FlowRecord flow) {
+        FlowRecord cleaned =
+                topology.findEndpoint(flow.getPaths(0).getRoute().getEndpoint()) == null ? null : cleanFlow(flow);
+        return cleaned == null || cleaned.getPathsCount() == 0 ? null : cleaned;
     }
 
     private FlowRecord.Builder cleanPaths(FlowRecord direction, Predicate<RouteRecord> isValid) {

@@ -176,7 +176,7 @@ public final class ParentController implements Controller {
 
     private void restoreFlows(StoreContents store, long nowNs) {
         List<FlowRecord> records = FlowRecords.readRecords(store);
-        engine.restoreFlows(records, nowNs);
+        engine.restoreFlows(records, store, nowNs);
         contingencies.restoreCommits(store);
         findings.restoreFindings();
         operations.restoreReoptimization(store);

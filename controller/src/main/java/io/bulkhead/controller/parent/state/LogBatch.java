@@ -38,8 +38,11 @@ public final class LogBatch {
     /** The top group's discarded Orphans, by a hash of their match. */
     public static final int DISCARD_TABLE = 40;
 
-    /** EndingRoutes, by label. */
-    public static final int ENDING_ROUTE_TABLE = 41;
+    /** The RouteRecords of the failed routes whose sources have not acknowledged the failure, by label. */
+    public static final int FAILED_ROUTE_TABLE = 41;
+
+    /** For each long path that is draining, a FlowRecord with only that path. */
+    public static final int DRAINING_PATH_TABLE = 42;
 
     private final LeaderLog log;
     private List<Write> writes = new ArrayList<>();

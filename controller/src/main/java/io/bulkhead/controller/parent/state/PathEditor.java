@@ -25,6 +25,7 @@ public final class PathEditor {
     private final Counters counters;
     private final LongSupplier clock;
     private final Reservations reservations;
+    private final DrainingPathLog drainLog;
     private final long drainNs;
     private final DelayQueue<Path> drainingPaths;
 
@@ -36,7 +37,14 @@ public final class PathEditor {
 
     private final Set<Flow> committingFlows = new ObjectLinkedOpenHashSet<>();
 
-    public PathEditor(RouteTable routes, BoundaryLedger ledger, Counters counters, long drainNs, LongSupplier clock) {
+    public PathEditor(
+            RouteTable routes,
+            BoundaryLedger ledger,
+            Counters counters,
+            DrainingPathLog drainLog,
+            long drainNs,
+            LongSupplier clock) {
+        this.drainLog = drainLog;
         this.clock = clock;
         this.routes = routes;
         this.counters = counters;
@@ -188,17 +196,39 @@ public final class PathEditor {
             releasePath(path);
         } else {
             leaveState(path, PathState.DRAINING);
-            long latencyNs = path.getDrainedLatencyNs();
-            if (latencyNs > drainNs) {
-                longPaths.add(new DrainingPath(path, clock.getAsLong() + latencyNs));
-            } else {
-                drainingPaths.add(path, clock.getAsLong());
-            }
+            scheduleRelease(path);
         }
+    }
+
+    void resumeDrain(Flow direction, PathRecord record, long nowNs) {
+        scheduleRelease(addKnownPath(direction, record, PathState.DRAINING, nowNs));
+    }
+
+    private void scheduleRelease(Path path) {
+        long latencyNs = path.getDrainedLatencyNs();
+        if (latencyNs <= drainNs) {
+            drainingPaths.add(path, clock.getAsLong());
+            return;
+        }
+        longPaths.add(new DrainingPath(path, clock.getAsLong() + latencyNs));
+        if (isDrainLogged(path)) {
+            drainLog.addPath(path);
+        }
+    }
+
+    /** The group above drains an inherited route. */
+    private boolean isDrainLogged(Path path) {
+        return path.getState() == PathState.DRAINING
+                && path.getDrainedLatencyNs() > drainNs
+                && path.route != null
+                && !path.route.isInherited;
     }
 
     /** The only transition that frees a path's capacity. It does nothing for a path that is released already. */
     public void releasePath(Path path) {
+        if (isDrainLogged(path)) {
+            drainLog.removePath(path);
+        }
         if (path.getState() != PathState.RELEASED) {
             leaveState(path, PathState.RELEASED);
             path.direction.heldPaths.remove(path);

@@ -5,6 +5,7 @@ import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.recovery.RetainedHops;
 import io.bulkhead.controller.parent.recovery.RetainedLabels;
+import io.bulkhead.controller.parent.state.DrainingPathLog;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowLog;
 import io.bulkhead.controller.parent.state.PathEditor;
@@ -16,6 +17,7 @@ final class EngineContext {
     final ParentContext parent;
     final Settings settings;
     final Children children;
+    final DrainingPathLog drainLog;
     final PathEditor paths;
     final RequestEditor requests;
     final FlowLog log;
@@ -34,8 +36,9 @@ final class EngineContext {
         this.parent = parent;
         settings = parent.getSettings();
         children = parent.children();
+        drainLog = new DrainingPathLog(parent.batch());
         paths = new PathEditor(
-                parent.routes(), parent.ledger(), parent.counters(), settings.drainNs(), parent::getTimeNs);
+                parent.routes(), parent.ledger(), parent.counters(), drainLog, settings.drainNs(), parent::getTimeNs);
         log = new FlowLog(parent.flows(), parent.counters());
         requests = new RequestEditor(parent.topology(), parent.flows(), parent.counters(), log);
         schedule = new FlowSchedule(log);

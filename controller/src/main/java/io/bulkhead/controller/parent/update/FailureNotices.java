@@ -1,25 +1,32 @@
 package io.bulkhead.controller.parent.update;
 
+import com.google.protobuf.ByteString;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.recovery.RetainedLabels;
+import io.bulkhead.controller.parent.state.DelayQueue;
+import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.protocol.UpstreamNotice;
+import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.BoundaryTopology;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The failed routes whose sources have not acknowledged the failure. A removed route has no hop that could repeat the
  * notice, so its first domain with a session is asked to, for as long as the source has no session.
+ *
+ * <p>A failure is logged unless its source acknowledges it at once, as it does for the thousands of routes of a storm.
  */
 public final class FailureNotices implements RouteTable.Listener {
     private static final long REPEAT_INTERVAL_NS = 500 * Timing.MS;
@@ -27,14 +34,20 @@ public final class FailureNotices implements RouteTable.Listener {
     /** For each child, so that a liar cannot keep its neighbours busy. */
     private static final int MAX_RELAYS_PER_SECOND = 10_000;
 
+    /** Less than the time after which a flow that is not repaired is logged without its path. */
+    private static final long LOG_DELAY_NS = 200 * Timing.MS;
+
     private static final class Failure {
-        final Route route;
+        final RouteRecord route;
+        final int source;
+        boolean isLogged;
 
         @Nullable
         Session awaitedSession;
 
-        Failure(Route route) {
+        Failure(RouteRecord route, int source) {
             this.route = route;
+            this.source = source;
         }
     }
 
@@ -42,6 +55,7 @@ public final class FailureNotices implements RouteTable.Listener {
     private final BoundaryTopology topology;
     private final RetainedLabels retainedLabels;
     private final Map<Integer, Failure> failuresByLabel = new LinkedHashMap<>();
+    private final DelayQueue<Failure> recentFailures = new DelayQueue<>(LOG_DELAY_NS);
     private final Map<Integer, TokenBucket> relayLimits = new HashMap<>();
     private Consumer<UpstreamNotice> upwardSender = notice -> {};
     private long repeatedNs;
@@ -57,25 +71,58 @@ public final class FailureNotices implements RouteTable.Listener {
     /** A region's parent may have issued the label again. */
     @Override
     public void onRouteAdded(Route route) {
-        failuresByLabel.remove(route.label);
+        Failure failure = failuresByLabel.get(route.label);
+        if (failure != null) {
+            removeFailure(failure);
+        }
+    }
+
+    /** Requires the flows to be restored. The children report again the failure of a route that one of those still has. */
+    void restoreFailures(StoreContents store) {
+        for (ByteString value : new TreeMap<>(store.getTable(LogBatch.FAILED_ROUTE_TABLE)).values()) {
+            RouteRecord route = LogBatch.parseValue(RouteRecord.parser(), value);
+            Failure failure = new Failure(route, topology.getFromDomain(route.getLinks(0)));
+            failure.isLogged = true;
+            failuresByLabel.put(route.getLabel(), failure);
+            if (parent.routes().findRoute(route.getLabel()) != null) {
+                removeFailure(failure);
+            }
+        }
+    }
+
+    /** No other domain could pass on the failure of a route without links. */
+    private void logFailure(Failure failure) {
+        if (failuresByLabel.get(failure.route.getLabel()) == failure && failure.route.getLinksCount() > 0) {
+            failure.isLogged = true;
+            parent.batch().put(LogBatch.FAILED_ROUTE_TABLE, failure.route.getLabel(), failure.route);
+        }
+    }
+
+    private void removeFailure(Failure failure) {
+        if (failuresByLabel.remove(failure.route.getLabel(), failure) && failure.isLogged) {
+            parent.batch().delete(LogBatch.FAILED_ROUTE_TABLE, failure.route.getLabel());
+        }
     }
 
     void notifySource(Route route) {
         if (route.getSourceDomain() == topology.getOutsideDomain()) {
             return;
         }
-        Failure failure = new Failure(route);
+        Failure failure = new Failure(route.record, route.getSourceDomain());
         failuresByLabel.put(route.label, failure);
         Session source = parent.children().findSession(route.getSourceDomain());
         if (source != null) {
             retainedLabels.sendFailedRoute(route.getSourceDomain(), source, route.label);
             awaitAcknowledgement(source, failure);
+            recentFailures.add(failure, parent.getTimeNs());
+        } else {
+            logFailure(failure);
         }
     }
 
     private void awaitAcknowledgement(Session source, Failure failure) {
         failure.awaitedSession = source;
-        source.runWhenAppliedLazily(() -> failuresByLabel.remove(failure.route.label, failure));
+        source.runWhenAppliedLazily(() -> removeFailure(failure));
     }
 
     /** Returns whether the source of the failed {@code route} may still send on it. */
@@ -84,18 +131,19 @@ public final class FailureNotices implements RouteTable.Listener {
     }
 
     public void repeatNotices(long nowNs) {
+        recentFailures.drainDue(nowNs, this::logFailure);
         if (nowNs - repeatedNs < REPEAT_INTERVAL_NS) {
             return;
         }
         repeatedNs = nowNs;
         for (Failure failure : failuresByLabel.values()) {
-            Route route = failure.route;
-            Session source = parent.children().findSession(route.getSourceDomain());
-            if (source == null && route.isRemoved()) {
-                Arrays.stream(route.links)
+            int label = failure.route.getLabel();
+            Session source = parent.children().findSession(failure.source);
+            if (source == null && parent.routes().findRoute(label) == null) {
+                failure.route.getLinksList().stream()
                         .filter(link -> isReachable(topology.getToDomain(link)))
                         .findFirst()
-                        .ifPresent(link -> sendNotice(route.label, link));
+                        .ifPresent(link -> sendNotice(label, link));
             } else if (source != null && source != failure.awaitedSession) {
                 // The answer to its Hello has named each failed route that it still used.
                 awaitAcknowledgement(source, failure);

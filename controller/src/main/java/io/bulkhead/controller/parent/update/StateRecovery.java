@@ -270,8 +270,8 @@ public final class StateRecovery {
         return filtered.build();
     }
 
-    /** Follows the synchronization of {@code child}, and removes its discarded orphans too. */
-    void shutBrokenPaths(Child child, Session session) {
+    /** Follows the synchronization of {@code child}. */
+    void onSessionOpened(Child child, Session session) {
         if (isActive()) {
             createRetainer().shutBrokenPaths(child, session);
             orphans.repeatRemovals(child);

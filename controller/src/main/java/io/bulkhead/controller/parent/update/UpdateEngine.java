@@ -14,6 +14,7 @@ import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.replication.StoreContents;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -86,7 +87,7 @@ public final class UpdateEngine {
         return planner.demands.allocator;
     }
 
-    public void restoreFlows(List<FlowRecord> records, long nowNs) {
+    public void restoreFlows(List<FlowRecord> records, StoreContents store, long nowNs) {
         for (FlowRecord record : records) {
             Flow flow = context.requests.restoreFlow(record, context.paths, nowNs);
 
@@ -94,11 +95,14 @@ public final class UpdateEngine {
                 context.schedule.scheduleFlow(flow);
             }
         }
+        context.drainLog.restorePaths(store, context.parent.flows(), context.parent.topology(), context.paths, nowNs);
+        failures.notices.restoreFailures(store);
+        recovery.orphans.table.restoreDiscards(store);
     }
 
     public void onSessionOpened(Child child, Session session, Hello hello, long nowNs) {
         synchronizer.synchronize(child, session, hello, nowNs);
-        recovery.shutBrokenPaths(child, session);
+        recovery.onSessionOpened(child, session);
         failureReports.repeatQueries(child);
         planner.demands.onSessionOpened(nowNs);
     }
