@@ -44,7 +44,7 @@ public final class BatchEdits {
     }
 
     /** Returns {@code report} with only the replies whose request ID satisfies {@code filter}. */
-    static Report filterReplies(Report report, LongPredicate filter) {
+    public static Report filterReplies(Report report, LongPredicate filter) {
         ReplyWriter writer = new ReplyWriter();
         visitReplies(report, (answer, requestId) -> {
             if (filter.test(requestId)) {

@@ -19,6 +19,7 @@ public enum Behavior {
     ROUTE_FLAP,
     PATH_HOARD,
     SLOW_CHURN,
+    FALSE_CAPACITY,
     FORGE,
     CENSOR
 }

@@ -105,7 +105,8 @@ final class LyingChild implements Controller {
                         new PortFlap(hello, parent, timing),
                         new OwnFlowStall(hello, parent, timing),
                         new SlowTransit(connection, parent, timing),
-                        new PathHoard(hello, parent)));
+                        new PathHoard(hello, parent),
+                        new FalseCapacity(parent, environment.getRandom())));
     }
 
     @Override

@@ -63,7 +63,8 @@ public final class RandomScenario {
             Behavior.SESSION_FLAP,
             Behavior.ROUTE_FLAP,
             Behavior.PATH_HOARD,
-            Behavior.SLOW_CHURN);
+            Behavior.SLOW_CHURN,
+            Behavior.FALSE_CAPACITY);
 
     /** An honest reroute, with a few rounds of negotiation, before and after the attempt that a liar wastes. */
     private static final int REROUTE_STEP_COUNT = 10;
