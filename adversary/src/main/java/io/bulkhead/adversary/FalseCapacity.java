@@ -67,7 +67,7 @@ final class FalseCapacity implements Tactic {
             answer.setFreeKbps(0);
             return;
         }
-        long conditionId = 1 + random.nextInt(4);
+        long conditionId = random.nextLong(1, 5);
         answer.clear()
                 .setCorrection(CostCorrection.newBuilder()
                         .setCapacityLimited(true)

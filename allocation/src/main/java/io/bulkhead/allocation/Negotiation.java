@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The parent's search for one flow's paths, in rounds of requests to domains. It may move between threads, but only one
  * may use it at a time.
  */
-public final class Negotiation {
+public final class Negotiation implements RoundSearch {
     /** The way through {@code domain} from one directed link to another. {@link #ENDPOINT} stands for an end of the flow. */
     public record Crossing(int domain, int entryLink, int exitLink) {
         public static final int ENDPOINT = -1;
@@ -83,7 +83,7 @@ public final class Negotiation {
         needsConditions = true;
     }
 
-    /** Says that the holds of the last Ask are released, so the next {@code advance} searches again. The corrections stay. */
+    @Override
     public void discardHolds() {
         if (planner != null) {
             planner.discardHolds();
@@ -95,12 +95,12 @@ public final class Negotiation {
         outsideView = view;
     }
 
-    /** Has the following searches avoid the full ones of {@code newCuts} where they can. */
+    @Override
     public void setCuts(CutLedger.Snapshot newCuts) {
         cuts = newCuts;
     }
 
-    /** Stores an untrusted answer to a request of the last {@link Step.Ask}. Any other answer is ignored. */
+    @Override
     public void addAnswer(int domain, LegAnswer answer) {
         if (planner != null) {
             planner.addAnswer(domain, answer);
@@ -112,12 +112,13 @@ public final class Negotiation {
         return getPlanner(view).advance(view, residualKbps, cuts, false);
     }
 
-    /** As {@link #advance}, but returns {@link Step.Deferred} in place of a long search. {@code residualKbps} must not change afterwards. */
+    @Override
     public Step advanceBriefly(TopologyView view, long[] residualKbps) {
         return getPlanner(view).advance(view, residualKbps, cuts, true);
     }
 
     /** Returns the number of searches and branches in the latest advance, which is a deterministic measure of its CPU time. */
+    @Override
     public int getLastNodeCount() {
         return planner == null ? 0 : planner.getLastNodeCount();
     }
@@ -126,6 +127,7 @@ public final class Negotiation {
      * Says that the links of the last Ask no longer fitted. Every link that is full in {@code residualKbps} then stays
      * full for this negotiation: in a storm, thousands of flows would otherwise lose the race for each released hold.
      */
+    @Override
     public void recordContention(long[] residualKbps) {
         Objects.requireNonNull(planner).recordContention(residualKbps);
     }
@@ -134,6 +136,7 @@ public final class Negotiation {
      * After a refusal, raises the limits on rounds and on each domain's failures, or returns false if it has done so
      * before. The caller may then advance again, if nothing urgent waits: one domain can use up all the rounds.
      */
+    @Override
     public boolean extendLimits() {
         return planner != null && planner.extendLimits();
     }

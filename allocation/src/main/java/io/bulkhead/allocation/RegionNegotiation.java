@@ -86,6 +86,16 @@ public final class RegionNegotiation {
         }
     }
 
+    /** No hold of the last {@link Step.Ask} counts any more. */
+    public void discardHolds() {
+        candidate = null;
+    }
+
+    /** Returns the directed links that the searches for the final correction found full. Read-only. */
+    public BitSet getFullLinks() {
+        return fullLinks;
+    }
+
     /** Goes on without a child that has failed the last {@link Step.Ask}. No hold of that Ask counts any more. */
     public void dropDomain(int domain) {
         findings.dropDomain(domain);

@@ -11,14 +11,12 @@ import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.SideRequest;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.DiversityRules;
-import io.bulkhead.routing.IntSets;
 import io.bulkhead.routing.Latency;
 import io.bulkhead.routing.Terminal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -175,9 +173,10 @@ public final class RegionRequest {
         return demand.isEndDomain(domain);
     }
 
-    /** Returns whether a directed link has the bandwidth, counting the reservations that the request may use as free. */
-    public IntPredicate createCapacityTest(long[] residualKbps) {
-        return requests.createCapacityTest(residualKbps, IntSets.EMPTY);
+    /** Returns the bandwidth of one direction's reservations on {@code directedLink} that the request may use. */
+    public long getCreditKbps(int directedLink, boolean isReverse) {
+        RelatedPaths related = requests.related();
+        return RequestFactory.sumCreditsKbps(isReverse ? related.reversePaths() : requests.heldPaths(), directedLink);
     }
 
     boolean isImpossible() {

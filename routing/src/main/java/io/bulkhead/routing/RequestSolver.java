@@ -5,6 +5,7 @@ import io.bulkhead.protocol.HeldLeg;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.SideRequest;
+import io.bulkhead.protocol.allocation.ReplyWriter;
 import io.bulkhead.protocol.allocation.ReserveRow;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -186,10 +187,7 @@ final class RequestSolver {
                 answer.addLegs(heldLeg);
             }
         }
-        if (freeKbps < Integer.MAX_VALUE) {
-            // Rounded down, so that the requests of a batch still get equal answers.
-            answer.setFreeKbps(Integer.highestOneBit((int) Math.max(0, freeKbps)));
-        }
+        ReplyWriter.setFreeKbps(answer, freeKbps);
         if (correction != null) {
             answer.setCorrection(correction);
         }

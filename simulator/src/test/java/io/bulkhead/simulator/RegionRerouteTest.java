@@ -24,7 +24,6 @@ class RegionRerouteTest {
     private static final long TOLERANCE_MS = 200;
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void lyingRegionDelaysARerouteNoLongerThanALyingDomain() {
         long controlMs = measureRerouteMsBesideLiar("x");
         checkState(controlMs < MAX_REROUTE_MS);

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cut leaves too little capacity, which goes to the highest priority and then to the narrowest flows. */
 class RepairOrderTest {
@@ -194,7 +193,6 @@ class RepairOrderTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void repairOfARegionLeavesAnInteriorLinkToAMoreUrgentOneOfTheTopGroup() {
         NetworkBuilder builder = new NetworkBuilder();
         List<Switch> switches = builder.addDomain("a", 2);

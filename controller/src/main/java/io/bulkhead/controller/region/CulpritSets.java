@@ -45,9 +45,13 @@ final class CulpritSets {
         }
     }
 
+    List<List<Integer>> copySets() {
+        return List.copyOf(lifetimes.keySet());
+    }
+
     /** Returns a set of which every member satisfies {@code isTransit}, or an empty list. */
-    List<Integer> findCrossedSet(IntPredicate isTransit) {
-        for (List<Integer> domains : lifetimes.keySet()) {
+    static List<Integer> findCrossedSet(List<List<Integer>> sets, IntPredicate isTransit) {
+        for (List<Integer> domains : sets) {
             if (domains.stream().allMatch(isTransit::test)) {
                 return domains;
             }

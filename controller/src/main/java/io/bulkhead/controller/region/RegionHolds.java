@@ -1,5 +1,6 @@
 package io.bulkhead.controller.region;
 
+import com.google.common.primitives.Ints;
 import io.bulkhead.allocation.RegionLeg;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
@@ -10,8 +11,10 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 
 /**
  * What a region has set aside for its parent's updates, by flow key: its own links, and holds of its children under the
@@ -26,7 +29,12 @@ final class RegionHolds {
         int[] links = IntArrays.EMPTY_ARRAY;
         BitSet domains = new BitSet();
         List<RegionLeg> legs = List.of();
+
+        /** While a more urgent request may name it as a victim; otherwise {@link #IRREVOCABLE}. */
+        int rank = IRREVOCABLE;
     }
+
+    private static final int IRREVOCABLE = -1;
 
     private final RegionContext context;
     private final RegionLegs legs;
@@ -41,7 +49,7 @@ final class RegionHolds {
         return holds.size();
     }
 
-    /** Starts a hold, or empties one. The children keep theirs until {@link #setDomains} replaces or releases them. */
+    /** Starts a hold, or empties one. The children keep theirs until {@link #releaseDomains}. */
     void openHold(long flowKey, int ingressDomain, int bandwidthKbps) {
         Hold hold = holds.computeIfAbsent(flowKey, unused -> new Hold());
         releaseOwnResources(hold);
@@ -50,18 +58,45 @@ final class RegionHolds {
         setFlowHeld(flowKey, true);
     }
 
-    /** Returns the links that were held before. */
-    int[] setLinks(long flowKey, int[] links) {
+    /** Takes over what a negotiation has held for one direction. */
+    void fillHold(long flowKey, int rank, int[] links, BitSet domains, List<RegionLeg> heldLegs) {
         Hold hold = getHold(flowKey);
-        int[] previous = hold.links;
-        context.ledger().release(previous, hold.bandwidthKbps);
         context.ledger().reserve(links, hold.bandwidthKbps);
+        legs.acquireLegs(heldLegs);
+        hold.rank = rank;
         hold.links = links;
-        return previous;
+        hold.domains = domains;
+        hold.legs = heldLegs;
+    }
+
+    /** Returns whether a request of {@code rank} may name the flow as a victim in {@code domain}. */
+    boolean isRevocable(long flowKey, int domain, int rank) {
+        return isHeldIn(flowKey, domain) && getHold(flowKey).rank > rank;
+    }
+
+    /** Names the least urgent holds that keep a request of {@code rank} from having {@code missingKbps} more on a link, or none. */
+    void nameVictims(int directedLink, long missingKbps, int rank, LongConsumer victims) {
+        List<Long2ObjectMap.Entry<Hold>> holders = holds.long2ObjectEntrySet().stream()
+                .filter(entry -> entry.getValue().rank > rank && Ints.contains(entry.getValue().links, directedLink))
+                .sorted(Comparator.comparingInt(entry -> -entry.getValue().rank))
+                .toList();
+        if (holders.stream().mapToLong(entry -> entry.getValue().bandwidthKbps).sum() >= missingKbps) {
+            for (int index = 0; missingKbps > 0; index++) {
+                Hold hold = holders.get(index).getValue();
+                victims.accept(holders.get(index).getLongKey());
+                missingKbps -= hold.bandwidthKbps;
+                // The next claimant needs other victims.
+                hold.rank = IRREVOCABLE;
+            }
+        }
+    }
+
+    void releaseDomains(long flowKey) {
+        setDomains(flowKey, new BitSet());
     }
 
     /** Releases the holds of the children outside {@code domains}. */
-    void setDomains(long flowKey, BitSet domains) {
+    private void setDomains(long flowKey, BitSet domains) {
         Hold hold = getHold(flowKey);
         for (int domain = hold.domains.nextSetBit(0); domain >= 0; domain = hold.domains.nextSetBit(domain + 1)) {
             Session session = context.children().findSession(domain);
@@ -72,12 +107,7 @@ final class RegionHolds {
         hold.domains = domains;
     }
 
-    void setLegs(long flowKey, List<RegionLeg> heldLegs) {
-        getHold(flowKey).legs = heldLegs;
-        legs.acquireLegs(heldLegs);
-    }
-
-    /** Follows {@link #setLegs} for all legs of {@code answer}. */
+    /** Follows {@link #fillHold} for all legs of {@code answer}. */
     void recordLatencies(LegAnswer answer) {
         answer.getLegsList().forEach(legs::recordLatencies);
     }
@@ -97,7 +127,7 @@ final class RegionHolds {
         ingress.set(hold.ingressDomain);
         setDomains(flowKey, ingress);
         Child child = context.children().getChild(hold.ingressDomain);
-        if (child.isRegion && child.getSession() != null) {
+        if (child.getSession() != null) {
             child.getSession().getOutbox().addPreparedHolds(flowKey);
         }
     }
@@ -136,6 +166,7 @@ final class RegionHolds {
         hold.links = IntArrays.EMPTY_ARRAY;
         legs.releaseLegs(hold.legs);
         hold.legs = List.of();
+        hold.rank = IRREVOCABLE;
     }
 
     private void setFlowHeld(long flowKey, boolean isHeld) {

@@ -1,81 +1,69 @@
 package io.bulkhead.controller.region;
 
-import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.bulkhead.allocation.Cut;
 import io.bulkhead.allocation.RegionNegotiation;
 import io.bulkhead.allocation.RegionRequest;
+import io.bulkhead.allocation.RoundSearch;
 import io.bulkhead.allocation.Step;
-import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.controller.Settings;
+import io.bulkhead.controller.parent.allocation.Allocator;
+import io.bulkhead.controller.parent.allocation.Demand;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ReserveRounds;
-import io.bulkhead.controller.parent.child.Round;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.StateRecovery;
 import io.bulkhead.controller.uplink.ConditionTable;
+import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.allocation.ReplyReader;
+import io.bulkhead.protocol.allocation.ReplyWriter;
 import io.bulkhead.routing.Ranks;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the Reserves of a region's parent, by negotiating with the region's own children. */
-final class RegionPlanner {
+/**
+ * Answers the Reserves of a region's parent. Each becomes a demand beside the region's own, so all are granted in one
+ * order of rank, and either kind may displace the other until it is granted.
+ */
+final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDemand> {
     private static final long CHECK_INTERVAL_NS = 25 * Timing.MS;
-    private static final int SEARCHES_PER_TASK = 16;
-
-    /** New requests wait while this many searches do, so that a storm's first answers leave before its last searches start. */
-    private static final int MAX_RUNNING_SEARCH_COUNT = 512;
+    /** Lets a storm's first answers leave before its last searches start. */
+    private static final int MAX_STARTS_PER_STEP = 512;
 
     private static final class Request {
         final Reserve reserve;
         final RegionRequest resolved;
         final PinnedRegionLegs.Confinement confinement;
 
-        /** Null until the request starts. */
+        final long receivedNs;
+
+        /** Null while the request cannot start. */
         @Nullable
-        RegionNegotiation negotiation;
-
-        boolean isQueued;
-
-        /** The topology version when its negotiation started. */
-        long topologyVersion;
-
-        /** The round whose answers are awaited, or null. */
-        @Nullable
-        Round round;
-
-        /** When it was received, or last asked its children. */
-        long waitStartNs;
+        RequestDemand demand;
 
         Request(Reserve reserve, RegionRequest resolved, PinnedRegionLegs.Confinement confinement, long nowNs) {
             this.reserve = reserve;
             this.resolved = resolved;
             this.confinement = confinement;
-            waitStartNs = nowNs;
-        }
-
-        boolean awaitsDomain(int domain) {
-            return round != null && round.findOutstanding(candidate -> candidate == domain) >= 0;
+            receivedNs = nowNs;
         }
 
         int getRank() {
@@ -94,24 +82,50 @@ final class RegionPlanner {
         }
     }
 
-    /** One run of a negotiation on a worker. It is obsolete if the request has ended or restarted meanwhile. */
-    private static final class Search {
-        final Request request;
-        final RegionNegotiation negotiation;
+    /** One attempt at a request. A restart creates another, so that no late search or answer reaches it. */
+    static final class RequestDemand extends Demand {
+        private final Request request;
+        private @Nullable RequestSearch search;
 
-        @Nullable
-        Step step;
+        /** When its negotiation started. */
+        private long topologyVersion;
 
-        long[] residualsKbps = {};
-
-        Search(Request request) {
+        private RequestDemand(Request request) {
+            super(
+                    request.reserve.getFlowKey(),
+                    request.isBidirectional() ? request.reserve.getReverseFlowKey() : 0,
+                    request.reserve.getRequest().getBandwidthKbps(),
+                    request.getRank(),
+                    request.resolved.getSourceDomain(),
+                    request.resolved.getDestinationDomain());
             this.request = request;
-            negotiation = Objects.requireNonNull(request.negotiation);
         }
 
-        /** Runs on a worker. */
-        void runSearch(TopologyView view) {
-            step = negotiation.advance(view, residualsKbps);
+        private RequestSearch getSearch() {
+            return Objects.requireNonNull(search);
+        }
+
+        private boolean awaitsDomain(int domain) {
+            return findOutstandingDomain(candidate -> candidate == domain) >= 0;
+        }
+
+        @Override
+        protected void configureReserve(Reserve.Builder reserve) {
+            reserve.setRank(getRank())
+                    .setIsPinned(request.reserve.getIsPinned())
+                    .addAllPinnedLegIds(request.confinement.childLegIds())
+                    .setAvoidsFaultyLinks(request.reserve.getAvoidsFaultyLinks())
+                    .setExcludesImpairedLinks(request.reserve.getExcludesImpairedLinks());
+        }
+
+        @Override
+        protected boolean isDryRun() {
+            return request.reserve.getDryRun();
+        }
+
+        @Override
+        protected long getCreditKbps(int directedLink, boolean isReverse) {
+            return request.resolved.getCreditKbps(directedLink, isReverse);
         }
     }
 
@@ -126,9 +140,7 @@ final class RegionPlanner {
     private final CulpritSets culpritSets;
     private final Long2ObjectMap<Request> requests = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Request> requestsByReverseKey = new Long2ObjectOpenHashMap<>();
-    private final ArrayDeque<Request> unstartedRequests = new ArrayDeque<>();
-    private final List<Search> searchable = new ArrayList<>();
-    private final List<Search> searched = new ArrayList<>();
+    private final Allocator<RequestDemand> allocator;
 
     /** By child number: the session in which the child has its holds. */
     private final @Nullable Session[] sessions;
@@ -141,7 +153,6 @@ final class RegionPlanner {
 
     private long roundCount;
     private long checkedNs;
-    private int runningSearchCount;
 
     RegionPlanner(
             RegionContext context,
@@ -157,6 +168,10 @@ final class RegionPlanner {
         this.holds = holds;
         this.report = report;
         displacedRoutes = new DisplacedRoutes(context);
+        // The parent's deadline runs while an answer waits for the region's own more urgent repairs.
+        allocator = context.engine()
+                .getAllocator()
+                .createSibling(this, context.environment().getSettings().deadlineNs() / 8);
         blockedLinks = new BlockedLinks(context.topology());
         sessions = new Session[context.topology().getDomainCount()];
         checkedNs = context.environment().getTimeNs();
@@ -187,14 +202,29 @@ final class RegionPlanner {
                 legs::findLeg);
         Request request =
                 new Request(reserve, resolved, pinnedLegs.confineSearch(reserve.getPinnedLegIdsList()), nowNs);
-        requests.put(reserve.getFlowKey(), request);
+        Request replaced = requests.put(reserve.getFlowKey(), request);
+        if (replaced != null) {
+            stopRequest(replaced);
+        }
         holds.openHold(reserve.getFlowKey(), resolved.getSourceDomain(), message.getBandwidthKbps());
         if (request.isBidirectional()) {
             requestsByReverseKey.put(reserve.getReverseFlowKey(), request);
             holds.openHold(reserve.getReverseFlowKey(), resolved.getDestinationDomain(), message.getBandwidthKbps());
         }
-        request.isQueued = true;
-        unstartedRequests.add(request);
+        submitRequest(request);
+    }
+
+    private void submitRequest(Request request) {
+        request.demand = new RequestDemand(request);
+        allocator.submitDemand(request.demand);
+    }
+
+    /** The request starts again at the next check. */
+    private void stopRequest(Request request) {
+        if (request.demand != null) {
+            allocator.endDemand(request.demand);
+            request.demand = null;
+        }
     }
 
     /** A child credits the paths that it placed itself. */
@@ -218,7 +248,7 @@ final class RegionPlanner {
                 || isFailingOver(request.resolved.getSourceDomain(), nowNs)
                 || isFailingOver(request.resolved.getDestinationDomain(), nowNs);
         return !isBlocked
-                || nowNs - request.waitStartNs
+                || nowNs - request.receivedNs
                         > context.environment().getSettings().failoverGraceNs();
     }
 
@@ -239,28 +269,44 @@ final class RegionPlanner {
                 && context.children().getChild(domain).isFailingOver(nowNs);
     }
 
-    private void startNegotiation(Request request) {
-        holdLinks(request, IntArrays.EMPTY_ARRAY);
-        request.topologyVersion = context.changes().getTopologyVersion();
-        request.negotiation = new RegionNegotiation(
+    @Override
+    public @Nullable RoundSearch startDemand(RequestDemand demand, long nowNs) {
+        Request request = demand.request;
+        if (!canStart(request, nowNs)) {
+            stopRequest(request);
+            return null;
+        }
+        request.getKeys().forEach((long flowKey) -> holds.releaseDomains(flowKey));
+        demand.topologyVersion = context.changes().getTopologyVersion();
+        RegionNegotiation negotiation = new RegionNegotiation(
                 request.resolved,
                 context.network().addDrainedDomains(context.trust().getExcludedDomains()),
                 context.trust().getLastResorts());
         if (request.reserve.getRequest().getAdmitsLastResorts()) {
-            request.negotiation.rankLastResorts(context.trust().rankLastResorts());
+            negotiation.rankLastResorts(context.trust().rankLastResorts());
         }
-        request.negotiation.avoidLinks(context.trust()
+        negotiation.avoidLinks(context.trust()
                 .getLinkFaults()
                 .addAvoidedLinks(
                         request.confinement.avoidedLinks(),
                         request.reserve.getAvoidsFaultyLinks(),
                         request.reserve.getExcludesImpairedLinks()));
-        queueSearch(request);
+        demand.search = new RequestSearch(
+                negotiation,
+                request.resolved,
+                request.reserve.getRequest().getSidesCount() > 1,
+                culpritSets.copySets());
+        return demand.search;
     }
 
-    private void queueSearch(Request request) {
-        request.round = null;
-        searchable.add(new Search(request));
+    @Override
+    public @Nullable RequestDemand findDemand(long flowKey) {
+        Request request = findRequest(flowKey);
+        return request == null ? null : request.demand;
+    }
+
+    private @Nullable Request findRequest(long flowKey) {
+        return requests.containsKey(flowKey) ? requests.get(flowKey) : requestsByReverseKey.get(flowKey);
     }
 
     void releaseHold(long flowKey) {
@@ -275,8 +321,9 @@ final class RegionPlanner {
 
     /** Ends the unanswered request of either direction, if there is one. The parent abandons a dry run without a word. */
     private void cancelRequest(long flowKey) {
-        Request request = requests.containsKey(flowKey) ? requests.get(flowKey) : requestsByReverseKey.get(flowKey);
+        Request request = findRequest(flowKey);
         if (request != null) {
+            stopRequest(request);
             removeRequest(request);
             request.getKeys().forEach((long key) -> holds.releaseHold(key));
         }
@@ -307,12 +354,8 @@ final class RegionPlanner {
         LongSet activeKeys = new LongOpenHashSet();
         for (Request request : requests.values()) {
             activeKeys.addAll(request.getKeys());
-            boolean dependsOnChild =
-                    request.awaitsDomain(domain) || holds.isHeldIn(request.reserve.getFlowKey(), domain);
-            if (dependsOnChild) {
-                // It starts again at the next check, which waits for an endpoint's child.
-                request.negotiation = null;
-                request.round = null;
+            if (request.demand != null && request.demand.hasDomain(domain)) {
+                stopRequest(request);
             }
         }
         for (long flowKey : holds.listFlowKeys()) {
@@ -323,16 +366,18 @@ final class RegionPlanner {
         }
     }
 
-    private void onAnswered(Request request, Round round) {
-        if (round.equals(request.round)) {
-            RegionNegotiation negotiation = Objects.requireNonNull(request.negotiation);
-            round.passAnswers((answer, domain) -> negotiation.addAnswer(domain, answer));
-            queueSearch(request);
-        }
+    @Override
+    public void onRoundAnswered(RequestDemand demand, int lastDomain) {
+        roundCount++;
     }
 
-    /** Must be the last part of a step that sends to children, for the reason given at {@link ReserveRounds#beginRound}. */
-    void advanceRequests(long nowNs) {
+    @Override
+    public void onDomainAbsent(RequestDemand demand, int domain, long nowNs) {
+        stopRequest(demand.request);
+    }
+
+    /** Must be the last part of a step that sends to children, for the reason given at {@link ReserveRounds#beginRound}. Returns whether searches remain. */
+    boolean advanceRequests(long nowNs) {
         if (nowNs - checkedNs >= CHECK_INTERVAL_NS) {
             report.addUnblockedBandwidths(
                     blockedLinks.takeUnblockedClasses(context.ledger().getResidualsKbps()));
@@ -344,58 +389,38 @@ final class RegionPlanner {
         while (hasUntestedConditions) {
             hasUntestedConditions = conditions.testConditions(nowNs);
         }
-        for (Search search : searched) {
-            if (isCurrent(search)) {
-                applyStep(search, nowNs);
-            }
-        }
-        runningSearchCount -= searched.size();
-        searched.clear();
-        startRequests(nowNs);
-        dispatchSearches();
-    }
-
-    /** One that cannot start yet is left to the periodic check. */
-    private void startRequests(long nowNs) {
-        while (runningSearchCount + searchable.size() < MAX_RUNNING_SEARCH_COUNT && !unstartedRequests.isEmpty()) {
-            Request request = unstartedRequests.remove();
-            request.isQueued = false;
-            if (requests.get(request.reserve.getFlowKey()) == request && canStart(request, nowNs)) {
-                startNegotiation(request);
-            }
-        }
-    }
-
-    private boolean isCurrent(Search search) {
-        return search.request.negotiation == search.negotiation
-                && requests.get(search.request.reserve.getFlowKey()) == search.request;
+        return allocator.advanceDemands(context.network()::getView, MAX_STARTS_PER_STEP, nowNs);
     }
 
     private void checkRequest(Request request, long nowNs) {
-        RegionNegotiation negotiation = request.negotiation;
-        if (negotiation == null) {
-            if (!request.isQueued && canStart(request, nowNs)) {
-                startNegotiation(request);
+        RequestDemand demand = request.demand;
+        if (demand == null) {
+            if (canStart(request, nowNs)) {
+                submitRequest(request);
             }
             return;
         }
-        long waitNs = nowNs - request.waitStartNs - context.deadlines().getCongestionNs();
+        long waitNs = nowNs - demand.getRoundStartNs() - context.deadlines().getCongestionNs();
         if (waitNs <= context.environment().getSettings().deadlineNs() / 2) {
             return;
         }
         int[] lateDomains = IntStream.range(0, sessions.length)
-                .filter(request::awaitsDomain)
+                .filter(demand::awaitsDomain)
                 .filter(domain -> waitNs > getTimeoutNs(request, domain))
                 .toArray();
         for (int domain : lateDomains) {
             context.trust().markSlow(domain, nowNs);
-            negotiation.dropDomain(domain);
+            demand.getSearch().negotiation.dropDomain(domain);
             timedOutDomains.set(domain);
         }
         if (lateDomains.length > 0) {
-            holdLinks(request, IntArrays.EMPTY_ARRAY);
-            queueSearch(request);
+            searchAgain(demand);
         }
+    }
+
+    private void searchAgain(RequestDemand demand) {
+        allocator.endDemand(demand);
+        allocator.beginNegotiation(demand, demand.getSearch());
     }
 
     /**
@@ -417,115 +442,79 @@ final class RegionPlanner {
         return hasTimedOut;
     }
 
-    private void dispatchSearches() {
-        searchable.removeIf(search -> !isCurrent(search));
-        if (searchable.isEmpty()) {
-            return;
-        }
-        runningSearchCount += searchable.size();
-        TopologyView view = context.network().getView();
-        Map<Integer, long[]> availableByRank = new HashMap<>();
-        for (Search search : searchable) {
-            search.residualsKbps = availableByRank.computeIfAbsent(
-                    search.request.getRank(), context.engine().getAllocator()::copyAvailableKbps);
-        }
-        for (List<Search> task : Lists.partition(List.copyOf(searchable), SEARCHES_PER_TASK)) {
-            context.environment()
-                    .runOnWorker(() -> task.forEach(search -> search.runSearch(view)), () -> searched.addAll(task));
-        }
-        searchable.clear();
-    }
-
-    private void applyStep(Search search, long nowNs) {
-        Request request = search.request;
-        Step step = search.step;
-        if (step instanceof Step.Ask ask) {
-            askChildren(request, ask, nowNs);
-        } else if (step instanceof Step.Invalid invalid) {
+    @Override
+    public void onFinished(RequestDemand demand, Step step, long nowNs) {
+        if (step instanceof Step.Invalid invalid) {
             context.trust().quarantine(invalid.domain(), invalid.kind(), invalid.detail());
-            search.negotiation.dropDomain(invalid.domain());
-            holdLinks(request, IntArrays.EMPTY_ARRAY);
-            queueSearch(request);
+            demand.getSearch().negotiation.dropDomain(invalid.domain());
+            searchAgain(demand);
         } else if (step instanceof Step.Answered answered) {
-            if (answered.answer().getCorrection().getCapacityLimited()) {
-                blockedLinks.addShortage(request.reserve.getRequest().getBandwidthKbps(), search.residualsKbps);
-            }
-            sendAnswer(request, answered);
+            sendAnswer(demand, answered);
         }
     }
 
-    private void askChildren(Request request, Step.Ask ask, long nowNs) {
-        if (ask.domains().stream().anyMatch(domain -> context.children().findSession(domain) == null)) {
-            request.negotiation = null;
-            return;
-        }
-        List<Integer> culprits = culpritSets.findCrossedSet(
-                domain -> ask.domains().get(domain) && !request.resolved.hasEndpointIn(domain));
-        if (!culprits.isEmpty()) {
-            Objects.requireNonNull(request.negotiation).dropOneDomain(culprits);
-            holdLinks(request, IntArrays.EMPTY_ARRAY);
-            queueSearch(request);
-            return;
-        }
-        boolean isDryRun = request.reserve.getDryRun();
-
-        if (!isDryRun && !holdLinks(request, ask.directedLinks())) {
-            queueSearch(request);
-            return;
-        }
-        request.getKeys().forEach((long flowKey) -> holds.setDomains(flowKey, isDryRun ? new BitSet() : ask.domains()));
-        roundCount++;
-        request.waitStartNs = nowNs;
-        Reserve.Builder template = Reserve.newBuilder()
-                .setFlowKey(request.reserve.getFlowKey())
-                .setReverseFlowKey(request.reserve.getReverseFlowKey())
-                .setDryRun(isDryRun)
-                .setIsPinned(request.reserve.getIsPinned())
-                .addAllPinnedLegIds(request.confinement.childLegIds())
-                .setExcludesImpairedLinks(request.reserve.getExcludesImpairedLinks())
-                .setAvoidsFaultyLinks(request.reserve.getAvoidsFaultyLinks())
-                .setRank(request.reserve.getRank());
-        request.round = context.rounds()
-                .beginRound(template, ask.requests(), (round, lastDomain) -> onAnswered(request, round), nowNs);
-    }
-
-    /** Returns false, and keeps the earlier links, if {@code links} no longer have room. */
-    private boolean holdLinks(Request request, int[] links) {
-        int[] previous = setLinks(request, IntArrays.EMPTY_ARRAY);
-        boolean isAdmitted = links.length == 0
-                || Arrays.stream(links)
-                        .allMatch(request.resolved.createCapacityTest(
-                                context.engine().getAllocator().copyAvailableKbps(request.getRank())));
-        setLinks(request, isAdmitted ? links : previous);
-        return isAdmitted;
-    }
-
-    private int[] setLinks(Request request, int[] links) {
-        if (request.isBidirectional()) {
-            holds.setLinks(request.reserve.getReverseFlowKey(), FlowRules.reverseLinks(links));
-        }
-        return holds.setLinks(request.reserve.getFlowKey(), links);
-    }
-
-    private void sendAnswer(Request request, Step.Answered answered) {
-        Reserve reserve = request.reserve;
+    private void sendAnswer(RequestDemand demand, Step.Answered answered) {
+        Request request = demand.request;
+        RequestSearch search = demand.getSearch();
         removeRequest(request);
-        if (reserve.getDryRun() || answered.answer().getLegsCount() == 0) {
-            request.getKeys().forEach((long flowKey) -> holds.releaseHold(flowKey));
-        } else {
-            holds.setLegs(reserve.getFlowKey(), answered.legs());
-            if (reserve.getIsPinned()) {
-                answered.legs().forEach(pinnedLegs::addLeg);
-            }
-            if (request.isBidirectional()) {
-                holds.setLegs(reserve.getReverseFlowKey(), answered.reverseLegs());
-            }
-            holds.recordLatencies(answered.answer());
+        if (answered.answer().getCorrection().getCapacityLimited()) {
+            blockedLinks.addShortage(request.reserve.getRequest().getBandwidthKbps(), search.residualsKbps);
         }
-        report.addReply(
-                reserve.getRequestId(),
-                Objects.requireNonNull(request.negotiation)
-                        .addConditions(answered.answer(), cut -> addCondition(cut, request.topologyVersion)));
+        LegAnswer.Builder answer = search
+                .negotiation
+                .addConditions(answered.answer(), cut -> addCondition(cut, demand.topologyVersion))
+                .toBuilder();
+        if (demand.isDryRun() || answer.getLegsCount() == 0) {
+            allocator.endDemand(demand);
+            request.getKeys().forEach((long flowKey) -> holds.releaseHold(flowKey));
+            if (!demand.isDryRun()) {
+                nameVictims(demand, answer);
+            }
+        } else {
+            keepHolds(demand, answered, answer);
+        }
+        report.addReply(request.reserve.getRequestId(), answer.build());
+    }
+
+    private void keepHolds(RequestDemand demand, Step.Answered answered, LegAnswer.Builder answer) {
+        Reserve reserve = demand.request.reserve;
+        int[] links = demand.getSearch().directedLinks;
+        int[] reverseLinks = demand.request.isBidirectional() ? FlowRules.reverseLinks(links) : IntArrays.EMPTY_ARRAY;
+        holds.fillHold(reserve.getFlowKey(), demand.getRank(), links, demand.getDomains(), answered.legs());
+        if (demand.request.isBidirectional()) {
+            holds.fillHold(
+                    reserve.getReverseFlowKey(),
+                    demand.getRank(),
+                    reverseLinks,
+                    demand.getDomains(),
+                    answered.reverseLegs());
+        }
+        if (reserve.getIsPinned()) {
+            answered.legs().forEach(pinnedLegs::addLeg);
+        }
+        holds.recordLatencies(answered.answer());
+        long freeKbps = demand.getInteriorFreeKbps();
+        for (int link : Ints.concat(links, reverseLinks)) {
+            freeKbps = Math.min(freeKbps, context.ledger().getResidualsKbps()[link]);
+        }
+        ReplyWriter.setFreeKbps(answer, freeKbps);
+    }
+
+    /** Adds the answered requests of greater rank that were in the way, in a child or on a link. Only the parent can revoke them. */
+    private void nameVictims(RequestDemand demand, LegAnswer.Builder answer) {
+        RequestSearch search = demand.getSearch();
+        LongSet victims = new LongLinkedOpenHashSet();
+        for (Long2IntMap.Entry victim : search.victimDomains.long2IntEntrySet()) {
+            if (holds.isRevocable(victim.getLongKey(), victim.getIntValue(), demand.getRank())) {
+                victims.add(victim.getLongKey());
+            }
+        }
+        long bandwidthKbps =
+                Integer.toUnsignedLong(demand.request.reserve.getRequest().getBandwidthKbps());
+        search.negotiation.getFullLinks().stream()
+                .forEach(link -> holds.nameVictims(
+                        link, bandwidthKbps - search.residualsKbps[link], demand.getRank(), victims::add));
+        victims.longStream().limit(ReplyReader.MAX_VICTIM_COUNT).forEach(answer::addDisplacedFlowKeys);
     }
 
     private long addCondition(Cut cut, long topologyVersion) {

@@ -29,6 +29,13 @@ public final class ReplyWriter {
         lastRequestId = requestId;
     }
 
+    /** Rounds {@code freeKbps} down to a power of two, so that the requests of a batch still get equal answers. */
+    public static void setFreeKbps(LegAnswer.Builder answer, long freeKbps) {
+        if (freeKbps < Integer.MAX_VALUE) {
+            answer.setFreeKbps(Integer.highestOneBit((int) Math.max(0, freeKbps)));
+        }
+    }
+
     public boolean isEmpty() {
         return batch.getAnswerIndexesCount() == 0;
     }

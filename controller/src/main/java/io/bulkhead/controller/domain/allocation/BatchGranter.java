@@ -9,6 +9,7 @@ import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveBatch;
+import io.bulkhead.protocol.allocation.ReplyReader;
 import io.bulkhead.protocol.allocation.ReserveReader;
 import io.bulkhead.protocol.allocation.ReserveRow;
 import io.bulkhead.routing.Credits;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Grants one batch of the parent's requests, and the domain's own queued flows, in one order of rank. */
 public final class BatchGranter {
-    private static final int MAX_VICTIM_COUNT = 1_024;
 
     private final DomainContext context;
     private final IngressTable flows;
@@ -107,7 +107,9 @@ public final class BatchGranter {
         batch.addClaim(offer.legs(), row.bandwidthKbps());
         batch.addClaim(offer.reverseLegs(), row.bandwidthKbps());
         LegAnswer.Builder answer = rejection.toBuilder();
-        victims.stream().limit(MAX_VICTIM_COUNT).forEach(victim -> answer.addDisplacedFlowKeys(victim.flowKey));
+        victims.stream()
+                .limit(ReplyReader.MAX_VICTIM_COUNT)
+                .forEach(victim -> answer.addDisplacedFlowKeys(victim.flowKey));
         return answer.build();
     }
 

@@ -3,7 +3,7 @@ package io.bulkhead.controller.parent.allocation;
 import com.google.common.collect.Lists;
 import io.bulkhead.allocation.BlockSearch;
 import io.bulkhead.allocation.CutLedger;
-import io.bulkhead.allocation.Negotiation;
+import io.bulkhead.allocation.RoundSearch;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.controller.parent.allocation.Demand.State;
@@ -13,6 +13,7 @@ import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.allocation.ReplyReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -33,7 +34,7 @@ public final class Allocator<T extends Demand> {
     /** Its methods run on the controller's thread. */
     public interface Listener<T> {
         /** It is the turn of a submitted demand. Returns its negotiation, or null after ending, parking or refusing it. */
-        default @Nullable Negotiation startDemand(T demand, long nowNs) {
+        default @Nullable RoundSearch startDemand(T demand, long nowNs) {
             throw new IllegalStateException("a demand was submitted without a negotiation");
         }
 
@@ -62,9 +63,6 @@ public final class Allocator<T extends Demand> {
 
     private static final int DEFERRED_SEARCHES_PER_TASK = 8;
 
-    /** For one answer. */
-    private static final int MAX_VICTIM_COUNT = 1_024;
-
     /** How often one demand may lose its holds, or repeat a round, on a child's word. */
     private static final int MAX_DISPLACEMENT_COUNT = 8;
 
@@ -85,17 +83,46 @@ public final class Allocator<T extends Demand> {
 
     private final GrantQueue<T> agreed;
 
+    /** This allocator and its siblings, whose demands may displace each other. */
+    private final List<Allocator<?>> family;
+
     private IntToLongFunction outsideDemandKbps = rank -> 0;
     private int remainingStartCount;
 
     public Allocator(ParentContext parent, BoundaryLedger ledger, Listener<T> listener) {
+        this(
+                parent,
+                new HoldLedger(ledger),
+                ledger.equals(parent.ledger()) ? parent.rounds().getCuts() : new CutLedger(0),
+                new UnresolvedDemand(parent.topology().getDomainCount()),
+                new ArrayList<>(),
+                listener,
+                parent.getSettings().deadlineNs());
+    }
+
+    private Allocator(
+            ParentContext parent,
+            HoldLedger holds,
+            CutLedger cuts,
+            UnresolvedDemand unresolved,
+            List<Allocator<?>> family,
+            Listener<T> listener,
+            long maxGrantWaitNs) {
+        this.holds = holds;
+        this.unresolved = unresolved;
+        this.family = family;
+        family.add(this);
         this.parent = parent;
         this.listener = listener;
-        holds = new HoldLedger(ledger);
-        cuts = ledger.equals(parent.ledger()) ? parent.rounds().getCuts() : new CutLedger(0);
-        unresolved = new UnresolvedDemand(parent.topology().getDomainCount());
-        agreed = new GrantQueue<>(
-                holds, unresolved, parent.getSettings().deadlineNs(), this::grantDemand, this::revokeHolds);
+
+        this.cuts = cuts;
+
+        agreed = new GrantQueue<>(holds, unresolved, maxGrantWaitNs, this::grantDemand, this::revokeHolds);
+    }
+
+    /** Returns an allocator for another kind of demand, which shares this one's holds and order of rank. */
+    public <S extends Demand> Allocator<S> createSibling(Listener<S> siblingListener, long siblingMaxGrantWaitNs) {
+        return new Allocator<>(parent, holds, cuts, unresolved, family, siblingListener, siblingMaxGrantWaitNs);
     }
 
     /** In a region: {@code sumMoreUrgentKbps} returns, for a rank, what the group above may ask for at more urgent ones. */
@@ -132,7 +159,7 @@ public final class Allocator<T extends Demand> {
     }
 
     /** {@code demand} must be new, or have finished. */
-    public void beginNegotiation(T demand, Negotiation negotiation) {
+    public void beginNegotiation(T demand, RoundSearch negotiation) {
         releaseHolds(demand);
         demand.negotiation = negotiation;
         demand.clearFreeBandwidths();
@@ -232,7 +259,7 @@ public final class Allocator<T extends Demand> {
             demand.refusal.onRechecked(step, nowNs);
         } else if (step instanceof Step.Ask ask) {
             sendRequests(demand, ask, nowNs);
-        } else if (step instanceof Step.Agreed && !demand.isDryRun()) {
+        } else if (hasLegs(step) && !demand.isDryRun()) {
             setState(demand, State.AGREED);
             agreed.add(demand, nowNs);
         } else {
@@ -241,9 +268,14 @@ public final class Allocator<T extends Demand> {
         }
     }
 
+    private static boolean hasLegs(Step step) {
+        return step instanceof Step.Agreed
+                || (step instanceof Step.Answered answered && answered.answer().getLegsCount() > 0);
+    }
+
     private void sendRequests(T demand, Step.Ask ask, long nowNs) {
         if (!demand.isDryRun() && !(holds.tryHold(demand, ask.directedLinks()) && cuts.hasRoom(ask.charge()))) {
-            Negotiation negotiation = Objects.requireNonNull(demand.negotiation);
+            RoundSearch negotiation = Objects.requireNonNull(demand.negotiation);
             holds.release(demand);
             negotiation.discardHolds();
             negotiation.recordContention(holds.copyAvailableKbps(demand.rank));
@@ -289,27 +321,35 @@ public final class Allocator<T extends Demand> {
      */
     private void displaceHolds(T claimant, LegAnswer answer, int domain) {
         int victimCount = claimant.displacementCount < MAX_DISPLACEMENT_COUNT && !claimant.isDryRun()
-                ? Math.min(answer.getDisplacedFlowKeysCount(), MAX_VICTIM_COUNT)
+                ? Math.min(answer.getDisplacedFlowKeysCount(), ReplyReader.MAX_VICTIM_COUNT)
                 : 0;
         for (int index = 0; index < victimCount; index++) {
-            T victim = listener.findDemand(answer.getDisplacedFlowKeys(index));
-            // A victim that has lost its holds meanwhile has made room too.
-            if (victim == null
-                    || victim.state == State.IDLE
-                    || victim.rank <= claimant.rank
-                    || victim.displacementCount >= MAX_DISPLACEMENT_COUNT) {
-                continue;
+            boolean isVictim = false;
+            for (Allocator<?> allocator : family) {
+                isVictim |= allocator.displaceVictim(answer.getDisplacedFlowKeys(index), claimant.rank, domain);
             }
-            if (victim.domains.get(domain)) {
-                victim.displacementCount++;
-                revokeHolds(victim);
-            }
-            if (!claimant.hasLostHolds) {
+            if (isVictim && !claimant.hasLostHolds) {
                 claimant.displacementCount++;
                 claimant.hasLostHolds = true;
                 holds.release(claimant);
             }
         }
+    }
+
+    /** Returns whether the flow's demand has lost its hold in {@code domain}, now or to an earlier claimant. */
+    private boolean displaceVictim(long flowKey, int claimantRank, int domain) {
+        T victim = listener.findDemand(flowKey);
+        if (victim == null
+                || victim.state == State.IDLE
+                || victim.rank <= claimantRank
+                || victim.displacementCount >= MAX_DISPLACEMENT_COUNT) {
+            return false;
+        }
+        if (victim.domains.get(domain)) {
+            victim.displacementCount++;
+            revokeHolds(victim);
+        }
+        return true;
     }
 
     /** Releases the holds of a demand that has not been granted, and has it searched again with what it has learned. */

@@ -1,7 +1,7 @@
 package io.bulkhead.controller.parent.allocation;
 
 import io.bulkhead.allocation.CutLedger;
-import io.bulkhead.allocation.Negotiation;
+import io.bulkhead.allocation.RoundSearch;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.controller.parent.child.Round;
@@ -55,7 +55,7 @@ public abstract class Demand {
 
     /** Null until the demand starts. */
     @Nullable
-    Negotiation negotiation;
+    RoundSearch negotiation;
 
     /** Set while {@link #negotiation} only tests whether this refusal still holds. */
     RefusalWatch.@Nullable Entry<?> refusal;
@@ -139,6 +139,10 @@ public abstract class Demand {
         return rank;
     }
 
+    public long getInteriorFreeKbps() {
+        return Math.min(transitFreeKbps, Math.min(sourceFreeKbps, destinationFreeKbps));
+    }
+
     public boolean isRefused() {
         return refusal != null;
     }
@@ -180,7 +184,7 @@ public abstract class Demand {
 
     /** Runs on any thread, and returns the node count. */
     int search(TopologyView view, long[] availableKbps, CutLedger.Snapshot cuts) {
-        Negotiation running = Objects.requireNonNull(negotiation);
+        RoundSearch running = Objects.requireNonNull(negotiation);
         if (hasLostHolds) {
             running.discardHolds();
             clearFreeBandwidths();
