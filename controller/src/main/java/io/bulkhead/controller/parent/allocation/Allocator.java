@@ -153,6 +153,14 @@ public final class Allocator<T extends Demand> {
         queueDemand(demand);
     }
 
+    /**
+     * Has a demand that holds nothing yet take its holds only once the children have agreed on a candidate. When thousands
+     * compete for the last capacity, the holds of their bad candidates would make each of them find it taken.
+     */
+    public void deferHolds(T demand, boolean defersHolds) {
+        demand.defersHolds = defersHolds;
+    }
+
     /** Keeps the rank of a demand that has not started, and cannot be submitted yet. */
     public void parkDemand(T demand) {
         setState(demand, State.PARKED);
@@ -202,7 +210,7 @@ public final class Allocator<T extends Demand> {
         BitSet previous = demand.domains;
         demand.domains = domains;
         for (int domain = previous.nextSetBit(0);
-                domain >= 0 && !demand.isDryRun();
+                domain >= 0 && !demand.holdsNothing();
                 domain = previous.nextSetBit(domain + 1)) {
             Session session = domains.get(domain) ? null : parent.children().findSession(domain);
             if (session != null) {
@@ -259,6 +267,11 @@ public final class Allocator<T extends Demand> {
             demand.refusal.onRechecked(step, nowNs);
         } else if (step instanceof Step.Ask ask) {
             sendRequests(demand, ask, nowNs);
+        } else if (hasLegs(step) && demand.defersHolds) {
+            releaseHolds(demand);
+            demand.defersHolds = false;
+            demand.hasLostHolds = true;
+            queueDemand(demand);
         } else if (hasLegs(step) && !demand.isDryRun()) {
             setState(demand, State.AGREED);
             agreed.add(demand, nowNs);
@@ -274,7 +287,7 @@ public final class Allocator<T extends Demand> {
     }
 
     private void sendRequests(T demand, Step.Ask ask, long nowNs) {
-        if (!demand.isDryRun() && !(holds.tryHold(demand, ask.directedLinks()) && cuts.hasRoom(ask.charge()))) {
+        if (!demand.holdsNothing() && !(holds.tryHold(demand, ask.directedLinks()) && cuts.hasRoom(ask.charge()))) {
             RoundSearch negotiation = Objects.requireNonNull(demand.negotiation);
             holds.release(demand);
             negotiation.discardHolds();
@@ -293,14 +306,14 @@ public final class Allocator<T extends Demand> {
         Reserve.Builder template = Reserve.newBuilder()
                 .setFlowKey(demand.flowKey)
                 .setReverseFlowKey(demand.reverseKey)
-                .setDryRun(demand.isDryRun());
+                .setDryRun(demand.holdsNothing());
         demand.configureReserve(template);
         setState(demand, State.ASKED);
         demand.roundStartNs = nowNs;
         demand.round = parent.rounds()
                 .beginRound(
                         template, ask.requests(), (round, lastDomain) -> onAnswered(demand, round, lastDomain), nowNs);
-        if (!demand.isDryRun()) {
+        if (!demand.holdsNothing()) {
             cuts.addCharge(ask.charge(), parent.rounds().getRoundCount());
         }
     }
@@ -320,7 +333,7 @@ public final class Allocator<T extends Demand> {
      * can name only flows that have a hold in it, and only a few times.
      */
     private void displaceHolds(T claimant, LegAnswer answer, int domain) {
-        int victimCount = claimant.displacementCount < MAX_DISPLACEMENT_COUNT && !claimant.isDryRun()
+        int victimCount = claimant.displacementCount < MAX_DISPLACEMENT_COUNT && !claimant.holdsNothing()
                 ? Math.min(answer.getDisplacedFlowKeysCount(), ReplyReader.MAX_VICTIM_COUNT)
                 : 0;
         for (int index = 0; index < victimCount; index++) {

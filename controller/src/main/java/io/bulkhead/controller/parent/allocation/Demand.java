@@ -74,6 +74,9 @@ public abstract class Demand {
     @Nullable
     Round answeredRound;
 
+    /** See {@link Allocator#deferHolds}. */
+    boolean defersHolds;
+
     /** The next search must not rely on the holds of the last round. */
     boolean hasLostHolds;
 
@@ -124,6 +127,10 @@ public abstract class Demand {
     /** Returns whether the domains only answer, and nothing is held. */
     protected boolean isDryRun() {
         return false;
+    }
+
+    boolean holdsNothing() {
+        return defersHolds || isDryRun();
     }
 
     /** Returns the bandwidth of one direction's own reservations on {@code directedLink}, which its new paths may use. */

@@ -16,8 +16,10 @@ import io.bulkhead.routing.Ranks;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +51,10 @@ public final class RefusalWatch<T extends Demand> {
      *
      * @param shortage what is still true of the refusal
      * @param cause see {@link ReliefCauses}
+     * @param isCapacity capacity has become free, in the same topology
      */
-    public record Relief(Shortage shortage, int cause, boolean wasFinal) {
-        public static final Relief NONE = new Relief(Shortage.NONE, ReliefCauses.NONE, false);
+    public record Relief(Shortage shortage, int cause, boolean isCapacity, boolean wasFinal) {
+        public static final Relief NONE = new Relief(Shortage.NONE, ReliefCauses.NONE, false, false);
     }
 
     private static final long MIN_SCAN_INTERVAL_NS = 50 * Timing.MS;
@@ -92,6 +95,7 @@ public final class RefusalWatch<T extends Demand> {
         private boolean mayHaveMetHolds;
         private boolean isFinal;
         private int cause = ReliefCauses.NONE;
+        private boolean hasCapacityCause;
         private long dueNs = NOT_DUE;
 
         private Entry(
@@ -128,6 +132,9 @@ public final class RefusalWatch<T extends Demand> {
     /** Oldest first. */
     private final List<Entry<T>> entries = new ArrayList<>();
 
+    /** By rank, for one scan. */
+    private final long[] @Nullable [] availableKbps = new long[Ranks.COUNT][];
+
     private long nextScanNs;
     private long nextUnsubscribeNs;
     private long recheckCount;
@@ -155,7 +162,7 @@ public final class RefusalWatch<T extends Demand> {
     public void watchRefusal(
             T demand, Step.Refused refused, long seenVersion, long lifetimeNs, Relief relief, long nowNs) {
         allocator.endDemand(demand);
-        causes.chargeFailure(relief.cause(), nowNs);
+
         Entry<T> entry = new Entry<>(this, demand, refused, seenVersion, nowNs, nowNs + lifetimeNs);
         entry.mayHaveMetHolds =
                 (refused.capacityLimited() || refused.refusal().getReason() == RefusalReason.SEARCH_LIMIT)
@@ -169,6 +176,11 @@ public final class RefusalWatch<T extends Demand> {
         // This subscribes to the conditions.
         int unused = entry.shortage.findRelievedDomain(parent.children()::isConditionTrue);
         finalizeIfSettled(entry, true, nowNs);
+    }
+
+    /** The negotiation that {@code relief} has led to was not in vain. */
+    public void recordSuccess(Relief relief) {
+        causes.refundNegotiation(relief.cause());
     }
 
     private void suspendDemand(T demand) {
@@ -193,24 +205,18 @@ public final class RefusalWatch<T extends Demand> {
         if (nowNs < nextScanNs) {
             return;
         }
-        causes.refillBudgets(nowNs);
+
         entries.removeIf(Entry::hasEnded);
         long settledNs = nowNs - REPORT_DELAY_NS - 2 * parent.deadlines().getMedianLagNs();
         int activeRank = allocator.unresolved.findActiveRank(settledNs);
-        long[] @Nullable [] availableKbps = new long[Ranks.COUNT][];
+        Arrays.fill(availableKbps, null);
         List<Entry<T>> relieved = new ArrayList<>();
         for (Entry<T> entry : entries) {
             T demand = entry.demand;
             if (demand.state != State.REFUSED) {
                 continue;
             }
-            if (availableKbps[demand.rank] == null) {
-                availableKbps[demand.rank] = allocator.copyAvailableKbps(demand.rank);
-            }
-            entry.cause = nowNs >= entry.expiryNs
-                    ? ReliefCauses.OBSOLETE
-                    : causes.findCause(
-                            entry.shortage, entry.seenVersion, demand.bandwidthKbps, availableKbps[demand.rank]);
+            entry.cause = nowNs >= entry.expiryNs ? ReliefCauses.OBSOLETE : findCause(entry, element -> true);
             if (entry.cause == ReliefCauses.OBSOLETE
                     || (entry.cause != ReliefCauses.NONE && !listener.isBlocked(demand))) {
                 relieved.add(entry);
@@ -230,21 +236,41 @@ public final class RefusalWatch<T extends Demand> {
                         entries.size() * SCAN_INTERVAL_PER_REFUSAL_NS, MIN_SCAN_INTERVAL_NS, MAX_SCAN_INTERVAL_NS);
     }
 
+    private int findCause(Entry<T> entry, IntPredicate filter) {
+        int rank = entry.demand.rank;
+        long[] rankKbps = availableKbps[rank];
+        if (rankKbps == null) {
+            rankKbps = allocator.copyAvailableKbps(rank);
+            availableKbps[rank] = rankKbps;
+        }
+        return causes.findCause(entry.shortage, entry.seenVersion, entry.demand.bandwidthKbps, rankKbps, filter);
+    }
+
     private void startRechecks(List<Entry<T>> relieved, long nowNs) {
         relieved.sort(Comparator.<Entry<T>>comparingInt(entry -> entry.demand.rank)
                 .thenComparingInt(entry -> entry.demand.bandwidthKbps));
         Int2IntOpenHashMap countsByCause = new Int2IntOpenHashMap();
         for (Entry<T> entry : relieved) {
+            entry.hasCapacityCause = entry.cause != ReliefCauses.OBSOLETE && !causes.isTopologyNewer(entry.seenVersion);
             if (entry.dueNs == NOT_DUE) {
-                int position = causes.isTopologyNewer(entry.seenVersion) || entry.cause == ReliefCauses.OBSOLETE
-                        ? 0
-                        : countsByCause.addTo(entry.cause, 1);
+                int position = entry.hasCapacityCause ? countsByCause.addTo(entry.cause, 1) : 0;
                 int batchIndex = IntMath.log2(Math.max(1, 4 * position / FIRST_BATCH_SIZE), RoundingMode.FLOOR) / 2;
                 entry.dueNs = nowNs + Math.min(batchIndex, LAST_BATCH_INDEX) * BATCH_INTERVAL_NS;
             }
-            if (entry.dueNs <= nowNs) {
+        }
+        // When a budget is short, final refusals take turns, or those that fail again and again would starve the lower
+        // ranks.
+        relieved.sort(Comparator.comparingLong(entry -> entry.isFinal ? entry.dueNs : Long.MIN_VALUE));
+        for (Entry<T> entry : relieved) {
+            if (entry.dueNs <= nowNs && !causes.hasBudget(entry.cause, nowNs)) {
+                entry.cause = findCause(entry, element -> causes.hasBudget(element, nowNs));
+            }
+            if (entry.dueNs <= nowNs && entry.cause != ReliefCauses.NONE) {
                 entry.dueNs = NOT_DUE;
+                causes.chargeRetry(entry.cause, nowNs);
                 startRecheck(entry);
+            } else {
+                finalizeIfSettled(entry, true, nowNs);
             }
         }
     }
@@ -267,7 +293,7 @@ public final class RefusalWatch<T extends Demand> {
     /** A new reason needs a negotiation too, since the premises that have lapsed may explain it. */
     private void applyRecheck(Entry<T> entry, Step step, long nowNs) {
         if (step instanceof Step.Refused refused && refused.refusal().equals(entry.refusal)) {
-            causes.chargeFailure(entry.cause, nowNs);
+            causes.refundNegotiation(entry.cause);
             entry.shortage = refused.shortage();
             suspendDemand(entry.demand);
             finalizeIfSettled(entry, true, nowNs);
@@ -280,7 +306,8 @@ public final class RefusalWatch<T extends Demand> {
         entry.demand.refusal = null;
         entry.demand.negotiation = null;
         allocator.parkDemand(entry.demand);
-        listener.onRelieved(entry.demand, new Relief(entry.shortage, entry.cause, entry.isFinal));
+        listener.onRelieved(
+                entry.demand, new Relief(entry.shortage, entry.cause, entry.hasCapacityCause, entry.isFinal));
     }
 
     private void unsubscribeConditions(long nowNs) {

@@ -104,7 +104,10 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
         FlowDemand demand = new FlowDemand(flow, rank);
         task.demand = demand;
         task.demandedNs = Math.min(task.demandedNs, nowNs);
-        allocator.beginContention(demand, task.demandedNs);
+        // Most such retries fail, so no flow waits for them.
+        if (task.relief == null || !task.relief.wasFinal() || !task.relief.isCapacity()) {
+            allocator.beginContention(demand, task.demandedNs);
+        }
         return demand;
     }
 
@@ -137,6 +140,10 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
                 ? context.settings.deadlineNs() / 4
                 : parent.environment().getRandom().nextLong(MIN_REFUSAL_LIFETIME_NS, MIN_REFUSAL_LIFETIME_NS * 3 / 2);
         watch.watchRefusal(demand, refused, seenVersion, lifetimeNs, relief, nowNs);
+    }
+
+    void recordSuccess(Relief relief) {
+        watch.recordSuccess(relief);
     }
 
     void scanRefusals(long nowNs) {

@@ -116,7 +116,9 @@ final class Planner implements Allocator.Listener<FlowDemand> {
                     new Step.Refused(Refusals.createUnavailable(absent, "is unreachable"), Shortage.NONE, false);
             demands.refuseDemand(demand, refused, context.parent.changes().getVersion(), false, Relief.NONE, nowNs);
         } else if (refusals.admitToSource(flow, nowNs)) {
-            return createNegotiation(updates.beginUpdate(demand, nowNs));
+            Update update = updates.beginUpdate(demand, nowNs);
+            allocator.deferHolds(demand, update.relief.isCapacity());
+            return createNegotiation(update);
         } else {
             demands.endDemand(flow);
         }
@@ -304,6 +306,7 @@ final class Planner implements Allocator.Listener<FlowDemand> {
             refuseUpdate(update, NO_BETTER_PATH, false, nowNs);
         } else if (move == null || move.acceptPaths(agreed.newPaths())) {
             context.timeline.recordPhase(update.flow, RerouteTimeline.Phase.RESERVED, nowNs);
+            demands.recordSuccess(update.relief);
             installer.prepareUpdate(update, agreed, nowNs);
         } else {
             updates.cancelUpdate(update);
