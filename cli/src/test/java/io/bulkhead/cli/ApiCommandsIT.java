@@ -64,6 +64,7 @@ final class ApiCommandsIT {
                 .contains("revision");
         runApiCommand(0, "flow put f1 --port 1 --max-latency-us 50000" + PUT_OPTIONS);
         assertThat(runApiCommand(0, "flow delete f1")).contains("Deleted f1");
+        assertThat(runApiCommand(0, "flow get f1 --include-deleted")).contains("confirmed by west", "ms in queues");
 
         assertThat(runApiCommand(0, "flow history f1"))
                 .containsSubsequence("refused", "latency_bound", "installed", "west");

@@ -91,20 +91,25 @@ public final class BulkheadClient implements AutoCloseable {
 
     /** Returns a flow as soon as it is not pending, or after {@code waitTimeout}. An unknown ID gets 404. */
     public Flow getFlow(String id, Duration waitTimeout) throws IOException {
+        return getFlow(id, waitTimeout, false);
+    }
+
+    /** With {@code includesDeleted}, a recently deleted flow gets no 404. */
+    public Flow getFlow(String id, Duration waitTimeout, boolean includesDeleted) throws IOException {
         Duration remaining = waitTimeout;
         for (; remaining.compareTo(MAX_WAIT) > 0; remaining = remaining.minus(MAX_WAIT)) {
-            Flow flow = fetchFlow(id, MAX_WAIT);
+            Flow flow = fetchFlow(id, MAX_WAIT, includesDeleted);
             if (flow.state() != FlowState.PENDING) {
                 return flow;
             }
         }
-        return fetchFlow(id, remaining);
+        return fetchFlow(id, remaining, includesDeleted);
     }
 
-    private Flow fetchFlow(String id, Duration waitTimeout) throws IOException {
+    private Flow fetchFlow(String id, Duration waitTimeout, boolean includesDeleted) throws IOException {
         byte[] body = gateways.sendRequest(
                 getFlowPath(id),
-                Map.of("wait", waitTimeout.toMillis() + "ms"),
+                Map.of("wait", waitTimeout.toMillis() + "ms", "include_deleted", Boolean.toString(includesDeleted)),
                 Gateways.RESPONSE_TIMEOUT.plus(waitTimeout),
                 request -> request);
         return ApiJson.MAPPER.readValue(body, Flow.class);

@@ -1,5 +1,7 @@
 package io.bulkhead.client;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
@@ -13,6 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param detail explains {@code reason} with numbers
  * @param forwarding whether {@code health} is OK or DEGRADED; a refused flow may still forward
  * @param healthCause null if {@code health} is OK
+ * @param healthDetail says what to do about {@code healthCause}, if an operator can do something
+ * @param maxQueueDelayMs how long its packets may wait in queues, beyond the latency of its path
+ * @param measuredLossPpm the packets in a million that its active path has lately lost between domains
+ * @param measuredLatencyUs null unless it exceeds the flow's bound
+ * @param latencyErrorUs by how much the proven latency is below {@code measuredLatencyUs}
+ * @param sharedSrlgs the SRLGs that both paths cross, of those that the parent knows
+ * @param confirmedBy the domains or regions on whose word it is deleted
  * @param paths the active path, then the standby
  */
 public record Flow(
@@ -26,6 +35,13 @@ public record Flow(
         boolean forwarding,
         Health health,
         @Nullable String healthCause,
+        @Nullable String healthDetail,
+        int maxQueueDelayMs,
+        int measuredLossPpm,
+        @Nullable Integer measuredLatencyUs,
+        @Nullable Integer latencyErrorUs,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> sharedSrlgs,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> confirmedBy,
         List<Path> paths,
         long changedAtMs) {
 

@@ -716,7 +716,7 @@ components:
       description: >-
         Null if the health is `ok`; otherwise a cause such as `not_installed`, `no_standby`, `rules_not_met`,
         `path_failed`, `standby_failed`, `packet_loss`, `latency_exceeded`, `access_port_down`, `rule_missing`,
-        `removal_unconfirmed`, `path_unverified`, `meter_exceeded`,
+        `latency_unverified`, `domain_quarantined`, `removal_unconfirmed`, `path_unverified`, `meter_exceeded`,
         `fragments_dropped`, `source_domain_unreachable` or `ingress_switch_disconnected`.
 
     ChangeCause: {type: string, enum: [request, path_failure, retry, maintenance, reoptimization]}
@@ -742,6 +742,13 @@ components:
         forwarding: {type: boolean, description: The health is `ok` or `degraded`. A refused flow may still forward.}
         health: {$ref: "#/components/schemas/FlowHealth"}
         health_cause: {$ref: "#/components/schemas/HealthCause"}
+        health_detail: {type: string, nullable: true, description: "For `domain_quarantined`: the domain, and the drain that moves the flow."}
+        max_queue_delay_ms: {type: integer, description: "How long packets of its priority may wait in queues, which `max_latency_us` excludes."}
+        measured_loss_ppm: {type: integer, description: "The packets in a million that its active path has lately lost between domains, within a factor of two."}
+        measured_latency_us: {type: integer, nullable: true, description: Null unless it exceeds `max_latency_us`.}
+        latency_error_us: {type: integer, nullable: true, description: By how much the proven latency is below `measured_latency_us`.}
+        shared_srlgs: {type: array, items: {type: string}, description: A warning. Both paths cross these SRLGs. A trace also shows those inside one domain.}
+        confirmed_by: {type: array, items: {type: string}, description: The domains or regions on whose word the flow is `deleted`.}
         paths: {type: array, items: {$ref: "#/components/schemas/FlowPath"}}
         changed_at_ms: {type: integer, format: int64}
 
@@ -1203,6 +1210,7 @@ components:
       properties:
         id: {type: string}
         paths: {type: array, items: {$ref: "#/components/schemas/TracedPath"}}
+        shared_srlgs: {type: array, items: {type: string}, description: A warning. Both paths cross these SRLGs.}
 
     TracedPath:
       type: object
@@ -1224,4 +1232,5 @@ components:
         domain: {type: string}
         switches: {type: array, items: {type: string}}
         links: {type: array, items: {type: string}}
+        srlgs: {type: array, items: {type: string}}
         problem: {type: string, nullable: true, description: Why the lists are empty.}

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.client.Flow;
 import io.bulkhead.client.FlowQuery;
 import io.bulkhead.client.Status;
 import io.bulkhead.gateway.TestCluster.Response;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.FlowHealth.Cause;
 import io.bulkhead.protocol.FlowHealth.Level;
@@ -55,6 +58,42 @@ class HealthApiTest extends GatewayTestBase {
         assertThat(listValues("/v1/flows?health=down", "flows", "id")).isEqualTo(ids.subList(4, 7));
         client.deleteFlow(ids.get(4));
         assertThat(client.getStatus().flowHealth()).isEqualTo(new Status.HealthCounts(1, 3, 2, 1));
+    }
+
+    @Test
+    void showsMeasurementsWarningsAndTheDrainOfAQuarantinedDomain() throws Exception {
+        List<String> ids = cluster.putFlows(2);
+        cluster.installFlows(ids);
+        cluster.parent.updateFlows(ids.subList(0, 1), flow -> {
+            flow.getSpecBuilder().setPriority(7);
+            flow.getHealthBuilder()
+                    .setLevel(Level.DEGRADED)
+                    .setCause(Cause.DOMAIN_QUARANTINED)
+                    .setChild(1);
+            flow.getMeasurementBuilder().setLossPpm(900).setLatencyUs(57_000).setLatencyErrorUs(9_000);
+            flow.getPathsBuilderList().forEach(path -> path.addSharedSrlgs(0));
+        });
+        BulkheadClient client = cluster.createClient();
+
+        Flow flow = client.listFlows(FlowQuery.ALL).get(0);
+        assertThat(flow.healthCause()).isEqualTo("domain_quarantined");
+        assertThat(flow.healthDetail()).contains("'bulkhead drain start domain core'");
+        assertThat(flow)
+                .extracting(Flow::maxQueueDelayMs, Flow::measuredLossPpm, Flow::measuredLatencyUs, Flow::latencyErrorUs)
+                .containsExactly((int) QueueModel.getMaxDelayMs(QueueClasses.EXPEDITED), 900, 57_000, 9_000);
+        assertThat(flow.sharedSrlgs()).containsExactly("#0");
+        assertThat(flow.confirmedBy()).isEmpty();
+
+        Flow plain = client.listFlows(FlowQuery.ALL).get(1);
+        assertThat(plain.measuredLatencyUs()).isNull();
+        assertThat(plain.sharedSrlgs()).isEmpty();
+        cluster.parent.updateFlows(
+                ids.subList(1, 2), record -> record.setState(FlowState.DELETED).clearPaths());
+        assertThat(sendGet(0, "/v1/flows/" + ids.get(1) + "?include_deleted=true")
+                        .raw()
+                        .body())
+                .contains(
+                        "\"confirmed_by\":[\"" + plain.paths().get(0).domains().get(0) + "\"]");
     }
 
     @Test

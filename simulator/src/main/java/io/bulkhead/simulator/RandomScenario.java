@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The run that a seed stands for: load flows, go through rounds of requests and faults, perhaps one with liars, then delete everything. */
@@ -140,6 +141,10 @@ public final class RandomScenario {
         if (drawFullChance(0.2)) {
             new RandomOverload(simulation, options.mode()).runRound();
         }
+        if (drawFullChance(0.08)) {
+            restartGroupsBesideSlowLink();
+            simulation.quiescence().waitUntilResolved();
+        }
         requests.deleteAllFlows();
         simulation.quiescence().waitUntilEmpty();
     }
@@ -152,6 +157,36 @@ public final class RandomScenario {
     private void runWithoutFaults() {
         simulation.checker().setPacketInterval(scheduler.drawDuration(10 * MILLISECOND_NS, 100 * MILLISECOND_NS));
         scheduler.runFor(scheduler.drawDuration(3_000 * MILLISECOND_NS, 30_000 * MILLISECOND_NS));
+    }
+
+    private Stream<Wire> streamActiveWires() {
+        return requests.getFlows().stream()
+                .map(simulation.checker()::findActivePath)
+                .filter(Objects::nonNull)
+                .flatMap(walk -> walk.wires().stream());
+    }
+
+    /** The flows that cannot leave the link must not show `ok` again, whichever leaders are new. */
+    private void restartGroupsBesideSlowLink() {
+        List<Wire> wires = streamActiveWires().toList();
+        if (wires.isEmpty()) {
+            return;
+        }
+        Wire slow = scheduler.drawElement(wires);
+        simulation.checker().permitMoves();
+        simulation.fabric().setExtraLatency(slow, 200 * MILLISECOND_NS);
+        scheduler.runFor(20_000 * MILLISECOND_NS);
+        for (int count = 0; count < 4; count++) {
+            scheduler
+                    .drawElement(simulation.cluster().getGroups())
+                    .injectFault(
+                            Group.Fault.KILL,
+                            scheduler.drawDuration(100 * MILLISECOND_NS, 5_000 * MILLISECOND_NS),
+                            true);
+            scheduler.runFor(scheduler.drawDuration(100 * MILLISECOND_NS, 5_000 * MILLISECOND_NS));
+        }
+        scheduler.runFor(8_000 * MILLISECOND_NS);
+        simulation.fabric().setExtraLatency(slow, 0);
     }
 
     private void runRound() {
@@ -219,10 +254,7 @@ public final class RandomScenario {
     /** Cuts a link that honest domains use and adds flows, while the liars are still trusted and nothing else fails. */
     private void rerouteAroundLiars(int liarCount) {
         Fabric fabric = simulation.fabric();
-        List<Wire> wires = requests.getFlows().stream()
-                .map(simulation.checker()::findActivePath)
-                .filter(Objects::nonNull)
-                .flatMap(walk -> walk.wires().stream())
+        List<Wire> wires = streamActiveWires()
                 .filter(wire -> fabric.isUp(wire)
                         && !wire.from().wasCompromised()
                         && !wire.to().wasCompromised())

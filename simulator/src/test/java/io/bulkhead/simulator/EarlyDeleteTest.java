@@ -19,7 +19,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delete stays pending while its ingress switch still forwards the flow. */
 class EarlyDeleteTest {
@@ -166,10 +165,9 @@ class EarlyDeleteTest {
                 .toArray();
     }
 
-    /** Only the region can see its switches. */
+    /** Only the region can see its switches, so its word counts until it is quarantined. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void lyingRegionCannotConfirmARemovalThatItOmits() {
+    void quarantinedRegionConfirmsNoRemovalUntilItsRelease() {
         ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("a", "west", "b", "west"), "200 a b c");
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "b"), 2_000);
         long key = fixture.getRecord(flow).getKey();
@@ -177,11 +175,37 @@ class EarlyDeleteTest {
         script.commandFilter =
                 commands -> commands.toBuilder().clearRemovedFlows().build();
         script.reportFilter = report -> report.toBuilder().addRemovedFlows(key).build();
-
+        fixture.quarantineDomain("west");
         fixture.deleteFlow(flow, 5_000);
+        assertThat(fixture.isForwarding(flow)).isTrue();
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.PENDING);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.UNKNOWN);
 
-        assertThat(fixture.isForwarding(flow) && fixture.getRecord(flow).getState() == FlowState.DELETED)
-                .isFalse();
+        script.commandFilter = commands -> commands;
+        script.reportFilter = report -> report;
+        fixture.cluster.getOperator().releaseDomain("west");
+        fixture.runForMs(5_000);
+        assertThat(fixture.isForwarding(flow)).isFalse();
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.DELETED);
+    }
+
+    /** The flow stays inside the liar, but no other child keeps anything for a flow that leaves it. */
+    @Test
+    void falseConfirmationKeepsNoDeliveryOrCapacityOutsideTheLiar() {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("a", "west", "b", "west"), "200 a b c");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "c"), 2_000);
+        long key = fixture.getRecord(flow).getKey();
+        ScriptedLiar.Script script = fixture.liar.getScript("west");
+        script.commandFilter =
+                commands -> commands.toBuilder().clearRemovedFlows().clearHops().build();
+        script.reportFilter = report -> report.toBuilder().addRemovedFlows(key).build();
+
+        fixture.deleteFlow(flow, 6_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.DELETED);
+        assertThat(fixture.isRoutedThrough(flow, "b")).isTrue();
+        assertThat(fixture.isForwarding(flow)).isFalse();
+        assertThat(fixture.getParentMetric("bulkhead_boundary_reserved_kbps")).isZero();
     }
 
     /** A fence blocks only interior links, and the next domain fails before it has removed its hop. */

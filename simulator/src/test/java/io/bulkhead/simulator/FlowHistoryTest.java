@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FlowHistoryTest {
     private final ChainFixture fixture = new ChainFixture("200 a b e");
@@ -152,13 +151,11 @@ class FlowHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void historyHasTheCauseOfADrainInARegionWithoutASession() {
         assertThat(readCauseOfRegionDrain(Group.Fault.ISOLATE)).isEqualTo(ChangeCause.MAINTENANCE);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void historyHasTheCauseOfADrainInARegionDuringARestartOfTheParent() {
         assertThat(readCauseOfRegionDrain(Group.Fault.KILL)).isEqualTo(ChangeCause.MAINTENANCE);
     }
@@ -179,8 +176,11 @@ class FlowHistoryTest {
         script.commandFilter = commands -> {
             if (fault != null && commands.getDecisionsCount() > 0) {
                 script.commandFilter = UnaryOperator.identity();
-                parent.injectFault(fault, 5_000 * ChainFixture.MS, true);
-                parent.closeConnections();
+                // After the region's step that applies the decision, and before it can have moved the flow.
+                chain.scheduler.schedule(ChainFixture.MS, () -> {
+                    parent.injectFault(fault, 5_000 * ChainFixture.MS, true);
+                    parent.closeConnections();
+                });
             }
             return commands;
         };

@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain b hides the latency of its interior, and the flow must leave it for c. */
 class LatencyAuditTest {
@@ -105,7 +104,6 @@ class LatencyAuditTest {
 
     /** Release 0.3.0 stored no {@code first_leg_latency_us}. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void firstLegOfAPathFromAnEarlierReleaseCountsTowardsTheBound() {
         checkState(getCauseAfterParentRestart(false) == FlowHealth.Cause.LATENCY_EXCEEDED);
 

@@ -30,7 +30,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operators' decisions about domain b, the shortest way from a to e, outlast the disks of the groups that apply them. */
 class LostDecisionsTest {
@@ -179,7 +178,6 @@ class LostDecisionsTest {
 
     /** {@link #alarmOfAQuarantineSurvivesLostDisks} is the control, with one request. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void alarmOfARepeatedQuarantineSurvivesLostDisks() {
         Simulation simulation = startSimulation(REGION);
         setBarred(simulation, "quarantine", true);

@@ -21,6 +21,7 @@ import io.bulkhead.protocol.CutAssessment;
 import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.InteriorRequest;
+import io.bulkhead.protocol.LegDescription;
 import io.bulkhead.protocol.LegIds;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.PathRecord;
@@ -275,10 +276,10 @@ class OperationsTest {
                 LegIds.newBuilder().addIds(probed.getPath().getRoute().getLegIds(0));
 
         assertThat(probed.getResult()).isEqualTo(ProbedPath.Result.DELIVERED);
-        assertThat(client.askDomain("b", InteriorRequest.newBuilder().setDescribeLegs(legIds))
-                        .getLegs(0)
-                        .getSwitchesList())
-                .containsExactly("interior-b0", "interior-b1");
+        LegDescription leg = client.askDomain("b", InteriorRequest.newBuilder().setDescribeLegs(legIds))
+                .getLegs(0);
+        assertThat(leg.getSwitchesList()).containsExactly("interior-b0", "interior-b1");
+        assertThat(leg.getSrlgsList()).containsExactly("private-b", "duct-1");
     }
 
     private static FlowSpec.Builder createLocalFlow(int port) {

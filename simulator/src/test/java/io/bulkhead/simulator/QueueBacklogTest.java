@@ -1,6 +1,5 @@
 package io.bulkhead.simulator;
 
-import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.controller.Settings;
@@ -21,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A flow of priority 0 from a to e waits in a queue, while one of priority 7 keeps the link busy. */
 class QueueBacklogTest {
@@ -130,12 +128,13 @@ class QueueBacklogTest {
         assertThat(fixture.measureMsUntil(() -> !fixture.isForwarding(flow))).isBetween(20_000L, 25_000L);
     }
 
-    /** A liar can claim a saturated link too, so the claim does not excuse a domain. */
+    /** The domain delivers no packet of the class within its timeout, and a blackhole could claim a saturated link too. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void saturatedLinkMakesNoDomainSuspect() {
+    void saturatedLinkMakesItsDomainALastResortOnlyWhileItLasts() {
         ChainFixture fixture = new ChainFixture("100/2000 b", "200 v b x", "200 w b y");
-        List.of("v", "w").forEach(source -> List.of("x", "y").forEach(target -> fixture.startFlow(source, target)));
+        List<FlowSpec> flows = new ArrayList<>();
+        List.of("v", "w")
+                .forEach(source -> List.of("x", "y").forEach(target -> flows.add(fixture.startFlow(source, target))));
         FlowSpec expedited =
                 fixture.putFlow(fixture.createFlow("b", "b").setPriority(7).setBandwidthKbps(1_600), 500);
         for (int count = 0; count < 3; count++) {
@@ -143,22 +142,42 @@ class QueueBacklogTest {
         }
 
         Wire congested = fixture.getWire("b");
-        fixture.fabric.setFrameFilter((wire, frame) -> !(wire.equals(congested) && isBulk(frame)));
-        fixture.runForMs(5_000);
+        List<byte[]> queuedFrames = new ArrayList<>();
+        fixture.fabric.setFrameFilter(
+                (wire, frame) -> !(wire.equals(congested) && isBulk(frame) && queuedFrames.add(frame.toByteArray())));
 
-        checkState(fixture.getParentMetric("bulkhead_failed_routes_total") == 0, "the link is not saturated");
+        fixture.runForMs(2_900);
         assertThat(fixture.getTrustState("b")).isEqualTo(TrustState.HEALTHY);
+        fixture.runForMs(2_100);
+        assertThat(fixture.getTrustState("b")).isEqualTo(TrustState.SUSPECT);
+        assertThat(flows).allMatch(fixture::isForwarding);
+
+        fixture.dropPackets(false, wire -> false);
+        queuedFrames.forEach(frame -> fixture.fabric.injectFrame(congested, frame));
+        fixture.repeatTask(20, () -> assertThat(flows).allMatch(fixture::isForwarding));
+        fixture.runForMs(15_000);
+        assertThat(fixture.getTrustState("b")).isEqualTo(TrustState.HEALTHY);
+        assertThat(flows).allMatch(flow -> fixture.getRecord(flow).getState() == FlowState.INSTALLED);
     }
 
     /** A new route has 750 ms for its first probe, which bounds the time for which a liar can hold up a flow. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void backlogFailsNoNewRoute() {
+    void backlogOnlyDelaysANewFlow() {
         ChainFixture fixture = new ChainFixture(CHAIN);
-        runBacklog(
-                fixture, putExpeditedFlow(fixture, "b", "c"), () -> fixture.putFlow(fixture.createFlow("a", "e"), 0));
+        FlowSpec flow = fixture.createFlow("a", "e").build();
 
-        assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isZero();
+        runBacklog(fixture, putExpeditedFlow(fixture, "b", "c"), () -> {
+            fixture.putFlow(flow.toBuilder(), 0);
+            fixture.scheduler.schedule(2_400 * ChainFixture.MS, () -> {
+                assertThat(fixture.getRecord(flow).getPathsList()).isEmpty();
+                assertThat(fixture.getParentMetric("bulkhead_domains_suspect")).isZero();
+            });
+        });
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(fixture.isForwarding(flow)).isTrue();
+        assertThat(fixture.getParentMetric("bulkhead_lossy_routes_total")).isZero();
+        assertThat(fixture.getParentMetric("bulkhead_domains_suspect")).isZero();
     }
 
     /** Holds the frames of priority 0 on the link from b to c for 2.5 s, from before {@code action}. */

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The health that a restarted parent shows. */
 class RestoredHealthTest {
@@ -186,7 +185,6 @@ class RestoredHealthTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void slowFlowThatWasUnknownAtARestartIsNeverOk() {
         assertThat(collectLevelsAfterAbsenceOfDestination(true)).doesNotContain(Level.OK);
     }

@@ -12,8 +12,8 @@ import io.bulkhead.model.network.Link;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.simulator.cluster.Group;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cuts of interior links that no switch reports to a controller. A failed set-up throws no AssertionError. */
 class UnreportedCutTest {
@@ -42,18 +42,15 @@ class UnreportedCutTest {
         return record.getState() == FlowState.INSTALLED && record.getHealth().getLevel() == FlowHealth.Level.OK;
     }
 
+    /** No live controller observes the last leg, so all have the same inputs with and without the cut. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void flowLeavesACutLinkInADestinationDomainWithoutControllers() {
-        checkState(isForwardingAfterCutInDestination(true));
-
-        assertThat(isForwardingAfterCutInDestination(false))
-                .as("the flow has left the cut link")
-                .isTrue();
+    void flowOnACutLinkInADestinationDomainWithoutControllersIsUnknown() {
+        assertThat(cutLinkInDestination(true)).isEqualTo(Map.entry(true, FlowHealth.Level.OK));
+        assertThat(cutLinkInDestination(false)).isEqualTo(Map.entry(false, FlowHealth.Level.UNKNOWN));
     }
 
-    /** The flow's standby has the other boundary link, and the other interior link of e. */
-    private static boolean isForwardingAfterCutInDestination(boolean hasControllers) {
+    /** The flow's standby has the other boundary link, and the other interior link of e. Returns whether it forwards, and its level. */
+    private static Map.Entry<Boolean, FlowHealth.Level> cutLinkInDestination(boolean hasControllers) {
         ChainFixture fixture = new ChainFixture("200 a e", "400 a e", "900 e e");
         FlowSpec flow = fixture.putFlow(
                 fixture.createFlow("a", "e").setSource(getEndpointId("a", 1)).addDiversity(Diversity.LINK), 1_000);
@@ -65,6 +62,7 @@ class UnreportedCutTest {
 
         fixture.cutLink("e");
         fixture.runForMs(20_000);
-        return fixture.isForwarding(flow);
+        return Map.entry(
+                fixture.isForwarding(flow), fixture.getRecord(flow).getHealth().getLevel());
     }
 }

@@ -21,9 +21,14 @@ final class FlowGetCommand extends ApiCommand {
             description = "How long to wait while the flow is pending, such as 5s.")
     private Duration waitTimeout;
 
+    @Option(
+            names = "--include-deleted",
+            description = "Also show a recently deleted flow, and who confirmed its delete.")
+    private boolean includesDeleted;
+
     @Override
     protected int execute(BulkheadClient client) throws IOException {
-        Flow flow = client.getFlow(id, waitTimeout);
+        Flow flow = client.getFlow(id, waitTimeout, includesDeleted);
         printResult(flow, () -> FlowText.describeFlow(flow).forEach(this::printLine));
         return 0;
     }

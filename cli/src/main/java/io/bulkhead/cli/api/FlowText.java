@@ -25,7 +25,16 @@ final class FlowText {
                 EnumNames.formatName(flow.state())
                         + (flow.deleteRequested() ? ", delete requested" : "")
                         + (flow.forwarding() ? ", forwarding" : ""));
-        addLine(lines, "health", formatHealth(flow));
+        addLine(lines, "confirmed by", String.join(", ", flow.confirmedBy()));
+        addLine(lines, "health", formatHealth(flow) + (flow.healthDetail() == null ? "" : ": " + flow.healthDetail()));
+        addLine(lines, "loss", flow.measuredLossPpm() == 0 ? "" : BigDecimal.valueOf(flow.measuredLossPpm(), 4) + "%");
+        if (flow.measuredLatencyUs() != null && flow.latencyErrorUs() != null) {
+            addLine(
+                    lines,
+                    "latency",
+                    formatLatency(flow.measuredLatencyUs()) + ", with an error of "
+                            + formatLatency(flow.latencyErrorUs()));
+        }
         addLine(lines, "reason", flow.reason() == null ? "" : formatReason(flow) + ": " + flow.detail());
         addLine(
                 lines,
@@ -33,7 +42,10 @@ final class FlowText {
                 spec.getSource() + (spec.getBidirectional() ? " <> " : " > ") + spec.getDestination() + " "
                         + formatPort(spec));
         addLine(lines, "bandwidth", spec.getBandwidthKbps() + " kbit/s");
-        addLine(lines, "max latency", formatLatency(spec.getMaxLatencyUs()));
+        addLine(
+                lines,
+                "max latency",
+                formatLatency(spec.getMaxLatencyUs()) + ", and up to " + flow.maxQueueDelayMs() + " ms in queues");
         addLine(lines, "priority", Integer.toString(spec.getPriority()));
         addLine(
                 lines,
@@ -45,7 +57,16 @@ final class FlowText {
         for (Flow.Path path : flow.paths()) {
             addLine(lines, path.role(), formatPathWithLinks(path));
         }
+        addLine(lines, "warning", formatSrlgWarning(flow.sharedSrlgs()));
         return lines;
+    }
+
+    /** Returns an empty string if {@code sharedSrlgs} is empty. */
+    static String formatSrlgWarning(List<String> sharedSrlgs) {
+        return sharedSrlgs.isEmpty()
+                ? ""
+                : "both paths fail with SRLG " + String.join(" or ", sharedSrlgs)
+                        + "; the diversity srlg prevents that";
     }
 
     static String formatReason(Flow flow) {

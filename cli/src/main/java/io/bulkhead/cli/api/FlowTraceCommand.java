@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.model.FlowSpecs;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -22,6 +23,13 @@ final class FlowTraceCommand extends ApiCommand {
         JsonNode paths = trace.path("paths");
         printResult(trace, () -> {
             paths.forEach(this::printPath);
+            List<String> sharedSrlgs = trace.path("shared_srlgs")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .toList();
+            if (!sharedSrlgs.isEmpty()) {
+                printLine("Warning: " + FlowText.formatSrlgWarning(sharedSrlgs));
+            }
             if (paths.isEmpty()) {
                 printLine("Flow " + id + " has no path");
             }

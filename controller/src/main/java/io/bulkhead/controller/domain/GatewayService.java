@@ -7,6 +7,8 @@ import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.InteriorSelection;
 import io.bulkhead.controller.domain.state.NetworkState;
 import io.bulkhead.controller.domain.verification.DomainAlarms;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.InteriorLink;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.Element;
@@ -91,6 +93,15 @@ final class GatewayService implements PeerHandler<InteriorRequest, InteriorReply
             description.addSwitches(network.getSwitchId(context.interior.getSwitch(leg, index)));
             if (index < leg.getLinkCount()) {
                 description.addLinks(network.getLinkId(leg.getLink(index) >> 1));
+            }
+        }
+        DomainInventory inventory = context.interior.inventory;
+        for (InteriorLink link : inventory.getLinksList()) {
+            if (description.getLinksList().contains(link.getId())) {
+                link.getPrivateSrlgsList().forEach(srlg -> description.addSrlgs(inventory.getPrivateSrlgs(srlg)));
+                inventory.getSharedSrlgsList().stream()
+                        .filter(srlg -> link.getSharedSrlgsList().contains(srlg.getNumber()))
+                        .forEach(srlg -> description.addSrlgs(srlg.getId()));
             }
         }
         return description.build();

@@ -109,10 +109,18 @@ public final class ParentController implements Controller {
         LossAttribution attribution = new LossAttribution(trust, children);
         engine = new UpdateEngine(context, attribution);
         monitor = new RouteMonitor(
-                environment, topology, context.network(), children, routes, trust, engine.failures, attribution);
+                environment,
+                topology,
+                context.network(),
+                children,
+                routes,
+                trust,
+                engine.failures,
+                engine.health,
+                attribution);
         routes.addListener(monitor);
         findings = new FindingTracker(context, engine);
-        auditor = new LatencyAuditor(environment, routes, children, engine.failures, trust, findings);
+        auditor = new LatencyAuditor(environment, routes, children, engine.failures, trust, findings, engine.health);
         RequestHandler requests = new RequestHandler(context, engine);
         contingencies = new Contingencies(context, engine);
         DecisionLog decisions = new DecisionLog(context, store);
@@ -178,6 +186,8 @@ public final class ParentController implements Controller {
         List<FlowRecord> records = FlowRecords.readRecords(store);
         engine.restoreFlows(records, store, nowNs);
         contingencies.restoreCommits(store);
+        engine.health.restoreRouteFindings(store);
+        monitor.adoptImpairments();
         findings.restoreFindings();
         operations.restoreReoptimization(store);
         feed.append(

@@ -15,6 +15,7 @@ import io.bulkhead.protocol.Evidence;
 import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -64,6 +65,7 @@ public final class Quarantines {
             if (evidence.getKind().equals(TrustRegistry.OPERATOR_EVIDENCE)) {
                 decisions.acceptDecision(Decision.newBuilder()
                         .setRevision(Decisions.APPLIED_LEGACY_REVISION)
+                        .setIssuedAtMs(evidence.getObservedAtMs())
                         .setQuarantine(SetQuarantine.newBuilder()
                                 .setDomain(child.id)
                                 .setQuarantined(true)
@@ -77,7 +79,18 @@ public final class Quarantines {
     public void applyRequest(SetQuarantine request) {
         DomainEntry child = topology.findDomain(request.getDomain());
         if (child == null) {
-            decisions.issueDecision(Decision.newBuilder().setQuarantine(request));
+            Decision previous = decisions.findQuarantine(request.getDomain());
+            // The time of the first request identifies the evidence, also after the region has lost its disks.
+            boolean isRepeat = previous != null
+                    && previous.getQuarantine().getQuarantined()
+                    && request.getQuarantined()
+                    && (request.getReason().isEmpty()
+                            || request.getReason()
+                                    .equals(previous.getQuarantine().getReason()));
+            decisions.issueDecision(
+                    isRepeat
+                            ? Objects.requireNonNull(previous).toBuilder()
+                            : Decision.newBuilder().setQuarantine(request));
         } else {
             applyQuarantine(
                     children.getChild(child.getNumber()),

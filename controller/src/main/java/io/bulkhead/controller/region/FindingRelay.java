@@ -6,13 +6,14 @@ import io.bulkhead.controller.parent.child.LinkFaults;
 import io.bulkhead.controller.parent.detection.ChildFindings;
 import io.bulkhead.controller.parent.detection.FindingTracker;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowRecords;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Findings;
 import io.bulkhead.protocol.FlowFinding;
-import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.ImpairedLeg;
+import io.bulkhead.protocol.Measurement;
 import io.bulkhead.protocol.RouteRecord;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -53,7 +54,7 @@ final class FindingRelay {
 
     private Findings collectFindings() {
         Findings.Builder findings = Findings.newBuilder();
-        Map<FlowHealth, FlowFinding.Builder> flowsByHealth = new LinkedHashMap<>();
+        Map<FlowFinding, FlowFinding.Builder> flowsByFinding = new LinkedHashMap<>();
         Map<Long, ImpairedLeg> legsById = new TreeMap<>();
         LinkFaults linkFaults = context.trust().getLinkFaults();
         findings.setHasFaultyLinks(linkFaults.hasFaults());
@@ -63,7 +64,7 @@ final class FindingRelay {
         boolean hasImpairedLegs = !linkFaults.getFindings().isEmpty();
         for (Child child : context.children().getAll()) {
             ChildFindings childFindings = tracker.findChildFindings(child.number);
-            hasImpairedLegs |= tracker.isSilent(child.number);
+            hasImpairedLegs |= tracker.isSilent(child.number) || context.trust().isQuarantined(child.number);
             if (childFindings != null) {
                 childFindings.addEndpoints(findings, tracker.isSilent(child.number));
                 if (childFindings.hasImpairedLegs()) {
@@ -72,11 +73,18 @@ final class FindingRelay {
                 }
             }
             for (Flow flow : child.ingressFlows) {
-                if (flow.getHealth() != null) {
-                    flowsByHealth
-                            .computeIfAbsent(
-                                    flow.getHealth(),
-                                    health -> FlowFinding.newBuilder().setHealth(health))
+                Measurement measurement = FlowRecords.computeMeasurement(flow);
+                boolean isMeasured = !measurement.equals(Measurement.getDefaultInstance());
+                if (flow.getHealth() != null || isMeasured) {
+                    FlowFinding.Builder finding = FlowFinding.newBuilder();
+                    if (flow.getHealth() != null) {
+                        finding.setHealth(flow.getHealth().toBuilder().clearChild());
+                    }
+                    if (isMeasured) {
+                        finding.setMeasurement(measurement);
+                    }
+                    flowsByFinding
+                            .computeIfAbsent(finding.build(), FlowFinding::toBuilder)
                             .addFlowKeys(flow.key);
                 }
             }
@@ -84,7 +92,7 @@ final class FindingRelay {
         if (hasImpairedLegs) {
             addRegionLegs(legsById);
         }
-        flowsByHealth.values().forEach(findings::addFlows);
+        flowsByFinding.values().forEach(findings::addFlows);
         return findings.addAllLegs(legsById.values()).build();
     }
 
@@ -99,12 +107,25 @@ final class FindingRelay {
 
     private void addRegionLegs(Map<Long, ImpairedLeg> legsById) {
         for (Route route : context.routes().getRoutes()) {
-            if (route.isInherited && tracker.combineLegs(route.getSourceDomain(), 0, route.record) != null) {
+            if (route.isInherited && findImpairment(route, route.record) != null) {
                 for (RegionLeg leg : RegionLeg.splitRoute(context.topology(), route.record)) {
-                    addLeg(leg.id(), tracker.combineLegs(route.getSourceDomain(), 0, leg.route()), legsById);
+                    addLeg(leg.id(), findImpairment(route, leg.route()), legsById);
                 }
             }
         }
+    }
+
+    /** {@code part} is all or some of {@code route}. A flow that starts in a quarantined domain shows that by its own health. */
+    private @Nullable ImpairedLeg findImpairment(Route route, RouteRecord part) {
+        ImpairedLeg total = tracker.combineLegs(route.getSourceDomain(), 0, part);
+        boolean isQuarantined = part.getLinksList().stream()
+                .anyMatch(
+                        link -> context.trust().isQuarantined(context.topology().getToDomain(link)));
+        return isQuarantined
+                ? (total == null ? ImpairedLeg.newBuilder() : total.toBuilder())
+                        .setIsQuarantined(true)
+                        .build()
+                : total;
     }
 
     private static void addLeg(long legId, @Nullable ImpairedLeg impairment, Map<Long, ImpairedLeg> legsById) {

@@ -363,10 +363,7 @@ final class InheritedFlows implements RouteTable.Listener {
         IngressStatus status = createStatus(flow).build();
         if (!Objects.equals(status, inherited.reportedStatus)) {
             inherited.reportedStatus = status;
-            report.addStatus(
-                    inherited.isDelegated && flow.getCause() == ChangeCause.MAINTENANCE
-                            ? status.toBuilder().setIsMaintenance(true).build()
-                            : status);
+            report.addStatus(status);
         }
     }
 
@@ -375,7 +372,8 @@ final class InheritedFlows implements RouteTable.Listener {
         IngressStatus.Builder status = IngressStatus.newBuilder()
                 .setFlowKey(flow.key)
                 .setEpoch(inherited.epoch)
-                .setRevision(flow.getPathsRevision());
+                .setRevision(flow.getPathsRevision())
+                .setIsMaintenance(inherited.isDelegated && flow.getCause() == ChangeCause.MAINTENANCE);
         for (Path path : flow.getPaths()) {
             LivePath.Builder live = LivePath.newBuilder().setVersion(path.version);
             if (path.isPlacedHere() || path.isPlacedByChild()) {

@@ -68,6 +68,7 @@ final class InheritedRoutes implements RouteTable.Listener {
                 false,
                 context.environment().getTimeNs());
         setFlowLimits(route, stored.getFlowRateKbps(), stored.getFlowBurstKbit());
+        route.setLegLatencyUs(stored.getLegLatencyUs());
         if (stored.getIsAdopted()) {
             entries.put(
                     route.label, new Entry(route, routeLegs, context.counters().isRecovering()));
@@ -168,6 +169,7 @@ final class InheritedRoutes implements RouteTable.Listener {
                                 .setFlowRateKbps(route.getFlowLimits().rateKbps())
                                 .setFlowBurstKbit(route.getFlowLimits().burstKbit())
                                 .setRateKbps(route.getRateKbps())
+                                .setLegLatencyUs(route.getLegLatencyUs())
                                 .setIsAdopted(Objects.requireNonNull(entries.get(route.label))
                                         .isAdopted())
                                 .build());
@@ -285,7 +287,7 @@ final class InheritedRoutes implements RouteTable.Listener {
         Route route = context.engine().requests.replaceInheritedRoute(entry.route(), record, nowNs);
         entries.put(route.label, new Entry(route, routeLegs, entry.isAdopted()));
         legs.acquireLegs(routeLegs);
-        route.setLegLatencyUs(legs.sumLatenciesUs(routeLegs));
+        route.setLegLatencyUs(Math.max(entry.route().getLegLatencyUs(), legs.sumLatenciesUs(routeLegs)));
         legs.releaseLegs(entry.legs());
         return route;
     }

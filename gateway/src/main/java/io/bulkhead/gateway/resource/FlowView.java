@@ -4,12 +4,16 @@ import io.bulkhead.gateway.parent.FlowHealths;
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.Measurement;
 import io.bulkhead.protocol.PathRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code Flow} schema. */
@@ -24,6 +28,13 @@ record FlowView(
         boolean forwarding,
         FlowHealth.Level health,
         @Nullable String healthCause,
+        @Nullable String healthDetail,
+        int maxQueueDelayMs,
+        int measuredLossPpm,
+        @Nullable Integer measuredLatencyUs,
+        @Nullable Integer latencyErrorUs,
+        List<String> sharedSrlgs,
+        List<String> confirmedBy,
         List<Path> paths,
         long changedAtMs) {
 
@@ -56,6 +67,8 @@ record FlowView(
         }
         RefusalReason reason = findReason(flow);
         FlowHealth health = FlowHealths.computeHealth(flow);
+        Measurement measurement = flow.getMeasurement();
+        boolean hasLatency = measurement.getLatencyUs() > 0;
         return new FlowView(
                 spec.getId(),
                 flow.getRevision(),
@@ -67,8 +80,52 @@ record FlowView(
                 FlowHealths.isForwarding(health),
                 health.getLevel(),
                 FlowHealths.findCauseName(health),
+                health.getCause() == FlowHealth.Cause.DOMAIN_QUARANTINED
+                        ? describeQuarantine(spec, inventory.getDomainId(health.getChild()), inventory)
+                        : null,
+                (int) QueueModel.getMaxDelayMs(QueueClasses.fromPriority(spec.getPriority())),
+                measurement.getLossPpm(),
+                hasLatency ? measurement.getLatencyUs() : null,
+                hasLatency ? measurement.getLatencyErrorUs() : null,
+                listSharedSrlgs(flow, inventory),
+                listConfirmingChildren(flow, inventory),
                 paths,
                 flow.getChangedAtMs());
+    }
+
+    private static String describeQuarantine(FlowSpec spec, String childId, InventoryIndex inventory) {
+        if (inventory.listRegionIds().contains(childId)) {
+            return "region " + childId
+                    + " or a domain in it is quarantined; 'bulkhead domain list' names it, and 'bulkhead drain start domain ID' moves the flows that cross it";
+        }
+        boolean hasEndpoint = Stream.of(spec.getSource(), spec.getDestination())
+                .map(inventory::getEndpointDomainId)
+                .anyMatch(childId::equals);
+        return "domain " + childId + " is quarantined"
+                + (hasEndpoint
+                        ? ", and has an endpoint of this flow"
+                        : "; 'bulkhead drain start domain " + childId + "' moves the flows that cross it");
+    }
+
+    private static List<String> listSharedSrlgs(FlowRecord flow, InventoryIndex inventory) {
+        return flow.getPathsCount() < 2
+                ? List.of()
+                : flow.getPaths(0).getSharedSrlgsList().stream()
+                        .filter(flow.getPaths(1).getSharedSrlgsList()::contains)
+                        .map(inventory::getSrlgId)
+                        .toList();
+    }
+
+    /** Only the child with the ingress switch can see it, so a delete rests on that child's word. */
+    private static List<String> listConfirmingChildren(FlowRecord flow, InventoryIndex inventory) {
+        FlowSpec spec = flow.getSpec();
+        return flow.getState() != FlowState.DELETED
+                ? List.of()
+                : Stream.of(spec.getSource(), spec.getDestination())
+                        .limit(spec.getBidirectional() ? 2 : 1)
+                        .map(inventory::getEndpointDomainId)
+                        .distinct()
+                        .toList();
     }
 
     static @Nullable RefusalReason findReason(FlowRecord flow) {

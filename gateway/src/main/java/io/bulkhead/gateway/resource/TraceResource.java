@@ -15,13 +15,15 @@ import io.bulkhead.protocol.ProbeResults;
 import io.bulkhead.protocol.ProbedPath;
 import io.vertx.core.Future;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Has the parent probe a flow's routes, and asks each domain for the switches of its legs. */
 public final class TraceResource {
-    private record Trace(String id, List<TracedPath> paths) {}
+    private record Trace(String id, List<TracedPath> paths, List<String> sharedSrlgs) {}
 
     private record TracedPath(
             String role, ProbedPath.Result probe, int latencyUs, List<String> boundaryLinks, List<TracedLeg> legs) {}
@@ -31,6 +33,7 @@ public final class TraceResource {
             String domain,
             List<String> switches,
             List<String> links,
+            List<String> srlgs,
             @Nullable String problem) {}
 
     private final ParentLink parent;
@@ -51,8 +54,28 @@ public final class TraceResource {
         String id = request.getPathId("id");
         return sender.queueQuery(request, OperationQuery.newBuilder().setProbeFlow(id))
                 .map(OperationReply::getProbes)
-                .compose(probes -> collectResults(probes.getPathsCount(), index -> tracePath(probes, index)))
-                .compose(paths -> request.sendJson(200, new Trace(id, paths)));
+                .compose(probes -> collectResults(probes.getPathsCount(), index -> tracePath(probes, index))
+                        .map(paths -> new Trace(id, paths, listSharedSrlgs(probes, paths))))
+                .compose(trace -> request.sendJson(200, trace));
+    }
+
+    /** Includes those inside one domain, which the parent does not know. */
+    private List<String> listSharedSrlgs(ProbeResults probes, List<TracedPath> paths) {
+        if (paths.size() < 2) {
+            return List.of();
+        }
+        Set<String> shared = collectSrlgs(probes.getPaths(0), paths.get(0));
+        shared.retainAll(collectSrlgs(probes.getPaths(1), paths.get(1)));
+        return List.copyOf(shared);
+    }
+
+    private Set<String> collectSrlgs(ProbedPath probed, TracedPath traced) {
+        Set<String> srlgs = new TreeSet<>();
+        probed.getPath()
+                .getSharedSrlgsList()
+                .forEach(srlg -> srlgs.add(parent.getInventory().getSrlgId(srlg)));
+        traced.legs().forEach(leg -> srlgs.addAll(leg.srlgs()));
+        return srlgs;
     }
 
     private Future<TracedPath> tracePath(ProbeResults probes, int pathIndex) {
@@ -74,7 +97,7 @@ public final class TraceResource {
     private Future<TracedLeg> traceLeg(String domain, long legId) {
         if (parent.getInventory().listRegionIds().contains(domain)) {
             return Future.succeededFuture(
-                    new TracedLeg(domain, List.of(), List.of(), "the region did not describe the leg"));
+                    new TracedLeg(domain, List.of(), List.of(), List.of(), "the region did not describe the leg"));
         }
         return domains.sendRequest(
                         domain,
@@ -84,9 +107,14 @@ public final class TraceResource {
                     LegDescription leg =
                             reply.getLegsCount() == 0 ? LegDescription.getDefaultInstance() : reply.getLegs(0);
                     String problem = leg.getSwitchesCount() == 0 ? "the leg is not installed" : null;
-                    return new TracedLeg(domain, leg.getSwitchesList(), leg.getLinksList(), problem);
+                    return new TracedLeg(
+                            domain,
+                            leg.getSwitchesList(),
+                            leg.getLinksList(),
+                            leg.getSrlgsList().stream().distinct().toList(),
+                            problem);
                 })
-                .otherwise(failure -> new TracedLeg(domain, List.of(), List.of(), failure.getMessage()));
+                .otherwise(failure -> new TracedLeg(domain, List.of(), List.of(), List.of(), failure.getMessage()));
     }
 
     private static <T> Future<List<T>> collectResults(int count, IntFunction<Future<T>> operation) {

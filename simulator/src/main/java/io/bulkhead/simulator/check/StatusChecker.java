@@ -14,6 +14,8 @@ import io.bulkhead.simulator.cluster.Operator;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.network.Walk;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,9 @@ final class StatusChecker {
     private final Cluster cluster;
     private final Checker checker;
     private final Map<String, Contradictions> contradictionsByFlow = new HashMap<>();
+
+    /** The path versions that a record has shown as too slow. */
+    private final LongSet slowVersions = new LongOpenHashSet();
 
     private final long maxDelayNs;
 
@@ -77,6 +82,30 @@ final class StatusChecker {
         if (!listVersions(record).stream().allMatch(directions.get(0)::hasSeenVersion)
                 || (isInstalled && !directions.stream().allMatch(FlowMonitor::hasSeenPath))) {
             throw createViolation(record, "no switch has had these paths");
+        }
+        checkKnownLatency(record, directions);
+    }
+
+    /** Only a measurement may end a finding, and not a new leader of any group. */
+    private void checkKnownLatency(FlowRecord record, List<FlowMonitor> directions) {
+        if (record.getPathsCount() == 0) {
+            return;
+        }
+        long version = record.getPaths(0).getVersion();
+        boolean isSlow = directions.stream()
+                .map(monitor -> monitor.active)
+                .anyMatch(walk -> walk != null
+                        && walk.version() == version
+                        && fabric.sumExtraLatenciesNs(walk)
+                                > 1_000L * record.getSpec().getMaxLatencyUs());
+        if (!isSlow) {
+            slowVersions.remove(version);
+        } else if (record.getHealth().getCause() == FlowHealth.Cause.LATENCY_EXCEEDED) {
+            slowVersions.add(version);
+        } else if (record.getState() == FlowState.INSTALLED
+                && record.getHealth().getLevel() == FlowHealth.Level.OK
+                && slowVersions.contains(version)) {
+            throw createViolation(record, "an earlier record showed the latency that its active path still has");
         }
     }
 

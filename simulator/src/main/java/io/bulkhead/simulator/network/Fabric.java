@@ -157,6 +157,12 @@ public final class Fabric {
         extraLatenciesNs[wire.index()] = latencyNs;
     }
 
+    public long sumExtraLatenciesNs(Walk walk) {
+        return walk.wires().stream()
+                .mapToLong(wire -> extraLatenciesNs[wire.index()])
+                .sum();
+    }
+
     public void setAccessPortUp(String endpointId, boolean isUp) {
         SwitchNode node = getEndpointSwitch(endpointId);
         node.core.setPortUp(node.core.getPort(network.getEndpoint(endpointId).port()), isUp);

@@ -78,10 +78,10 @@ public final class DecisionLog {
         return !isAppliedHere && children.getAll().stream().noneMatch(child -> isFor(child, decision));
     }
 
-    /** Only in the top group. Returns the decision's revision. */
+    /** Only in the top group. A repeated decision keeps its time. Returns the decision's revision. */
     public long issueDecision(Decision.Builder builder) {
         Decision decision = builder.setRevision(counters.issueRevision())
-                .setIssuedAtMs(environment.getWallTimeMs())
+                .setIssuedAtMs(builder.getIssuedAtMs() == 0 ? environment.getWallTimeMs() : builder.getIssuedAtMs())
                 .build();
         writeIfNewer(decision);
         batch.runAfterCommit(() -> publishDecision(decision));

@@ -42,7 +42,11 @@ final class AuditPass {
         List<Route> taken = new ArrayList<>();
         while (taken.size() < maxCount && !remainingRoutes.isEmpty()) {
             Route route = remainingRoutes.remove();
-            if (isAuditable(route) && (!skipsRoutes || route.getImpairment() != null || !hasOnlyFastLegs(route))) {
+            if (isAuditable(route)
+                    && (!skipsRoutes
+                            || route.getImpairment() != null
+                            || route.getMeasurement().getLatencyUs() > 0
+                            || !hasOnlyFastLegs(route))) {
                 taken.add(route);
             }
         }

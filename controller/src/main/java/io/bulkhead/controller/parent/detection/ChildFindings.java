@@ -1,8 +1,10 @@
 package io.bulkhead.controller.parent.detection;
 
+import com.google.common.primitives.UnsignedInts;
 import io.bulkhead.controller.PortCauses;
 import io.bulkhead.controller.parent.child.LinkFaults;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.update.HealthTracker;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.protocol.Findings;
 import io.bulkhead.protocol.FlowFinding;
@@ -10,6 +12,7 @@ import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowHealth.Cause;
 import io.bulkhead.protocol.FlowHealth.Level;
 import io.bulkhead.protocol.ImpairedLeg;
+import io.bulkhead.protocol.Measurement;
 import io.bulkhead.protocol.PortFinding;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -37,7 +40,7 @@ public final class ChildFindings {
 
     // The child chooses these keys, and HashMap stays fast when they collide.
     private final Map<Long, ImpairedLeg> legsById = new HashMap<>();
-    private final Map<Long, FlowHealth> healthByFlowKey = new LinkedHashMap<>();
+    private final Map<Long, FlowFinding> findingsByFlowKey = new LinkedHashMap<>();
 
     ChildFindings(BoundaryTopology topology, int domain, Findings findings) {
         this.domain = domain;
@@ -51,20 +54,44 @@ public final class ChildFindings {
         for (ImpairedLeg leg : findings.getLegsList()) {
             if (leg.getLegId() != 0
                     && (isDefined(leg.getCause())
-                            || (leg.getCause() == Cause.NONE && (leg.getIsUnverified() || leg.getDropsFrames())))) {
+                            || (leg.getCause() == Cause.NONE
+                                    && (leg.getIsUnverified() || leg.getDropsFrames() || leg.getIsQuarantined())))) {
                 legsById.put(leg.getLegId(), leg);
             }
         }
         for (FlowFinding finding : findings.getFlowsList()) {
-            Level level = finding.getHealth().getLevel();
-            if (level != Level.OK
-                    && level != Level.UNRECOGNIZED
-                    && isDefined(finding.getHealth().getCause())) {
-                // A copy has no unknown fields, which would reach the log.
-                FlowHealth health = createHealth(level, finding.getHealth().getCause());
-                finding.getFlowKeysList().forEach(key -> healthByFlowKey.put(key, health));
+            FlowFinding copy = copyFinding(finding);
+            if (!copy.equals(FlowFinding.getDefaultInstance())) {
+                finding.getFlowKeysList().forEach(key -> findingsByFlowKey.put(key, copy));
             }
         }
+    }
+
+    /** A copy has no unknown fields, which would reach the log. */
+    private FlowFinding copyFinding(FlowFinding finding) {
+        FlowFinding.Builder copy = FlowFinding.newBuilder();
+        Level level = finding.getHealth().getLevel();
+        Cause cause = finding.getHealth().getCause();
+        if (level != Level.OK && level != Level.UNRECOGNIZED && isDefined(cause)) {
+            copy.setHealth(
+                    cause == Cause.DOMAIN_QUARANTINED
+                            ? HealthTracker.createQuarantineHealth(domain)
+                            : createHealth(level, cause));
+        }
+        if (finding.hasMeasurement()) {
+            Measurement claimed = finding.getMeasurement();
+            copy.getMeasurementBuilder()
+                    .setLossPpm(UnsignedInts.min(claimed.getLossPpm(), LossEstimate.MILLION))
+                    .setLatencyUs(UnsignedInts.min(claimed.getLatencyUs(), Integer.MAX_VALUE))
+                    .setLatencyErrorUs(UnsignedInts.min(claimed.getLatencyErrorUs(), Integer.MAX_VALUE));
+        }
+        return copy.build();
+    }
+
+    Measurement findMeasurement(Flow direction) {
+        return findingsByFlowKey
+                .getOrDefault(direction.key, FlowFinding.getDefaultInstance())
+                .getMeasurement();
     }
 
     static FlowHealth createHealth(Level level, Cause cause) {
@@ -96,7 +123,7 @@ public final class ChildFindings {
     }
 
     Set<Long> getFlowKeys() {
-        return healthByFlowKey.keySet();
+        return findingsByFlowKey.keySet();
     }
 
     /** Returns whether it may concern flows that start in another child. */
@@ -142,7 +169,8 @@ public final class ChildFindings {
         if (isEndpointDown(source) || isEndpointDown(destination)) {
             return PORT_WAS_DOWN;
         }
-        FlowHealth health = direction.source.getDomain() == domain ? healthByFlowKey.get(direction.key) : null;
+        FlowFinding finding = direction.source.getDomain() == domain ? findingsByFlowKey.get(direction.key) : null;
+        FlowHealth health = finding != null && finding.hasHealth() ? finding.getHealth() : null;
         PortFinding none = PortFinding.getDefaultInstance();
         return addPortCause(
                 health,

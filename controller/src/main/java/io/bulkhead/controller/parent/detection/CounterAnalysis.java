@@ -11,12 +11,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** Screens the counters of all routes. It may run on a worker, one batch at a time, and reads only a route's final fields. */
 final class CounterAnalysis {
     private static final int IDLE_SWEEPS_PER_PROBE = 16;
 
+    /** An idle route has then been given three probes. */
+    private static final int MAX_UNOBSERVED_SWEEP_COUNT = 4 * IDLE_SWEEPS_PER_PROBE;
     /** About this many routes through domains without a session are probed in each sweep, since none reports its cuts. */
     private static final int UNREPORTED_PROBES_PER_SWEEP = 3_000;
 
@@ -45,6 +50,10 @@ final class CounterAnalysis {
         /** For each route whose last domain has counted no packet until this batch. */
         final List<Progress> progress = new ArrayList<>();
 
+        /** By route, when that changes: whether its last domain has counted packets lately. */
+        final Map<Route, Boolean> observations = new LinkedHashMap<>();
+        /** The changed results of {@link LossEstimate}. */
+        final Map<Route, Integer> lossesPpm = new LinkedHashMap<>();
         /** Routes that need a probe to have something to count. */
         final List<Route> idleRoutes = new ArrayList<>();
 
@@ -147,8 +156,10 @@ final class CounterAnalysis {
         for (CounterScreen screen : screensByLabel.values()) {
             Route route = screen.route;
             screen.updateRate(batch.sweepIntervalNs);
-            boolean isUnreported = !batch.unreachableDomains.isEmpty()
-                    && Arrays.stream(route.domains).anyMatch(batch.unreachableDomains::get);
+            addEstimates(batch, screen);
+            boolean isUnreported = Boolean.FALSE.equals(screen.isObserved)
+                    || (!batch.unreachableDomains.isEmpty()
+                            && Arrays.stream(route.domains).anyMatch(batch.unreachableDomains::get));
             unreportedCount += isUnreported ? 1 : 0;
             if (screen.idleSweepCount >= IDLE_SWEEPS_PER_PROBE
                     || (isUnreported && (route.label + sweepCount) % unreportedInterval == 0)) {
@@ -167,6 +178,23 @@ final class CounterAnalysis {
                 .sorted(Comparator.comparingDouble(Witness::packetsPerSecond).reversed())
                 .limit(MAX_WITNESS_COUNT)
                 .toList());
+    }
+
+    /** The group above measures an inherited route from end to end. */
+    private static void addEstimates(Batch batch, CounterScreen screen) {
+        if (screen.route.isInherited || !screen.hasLastObserver()) {
+            return;
+        }
+        boolean isObserved = screen.unobservedSweepCount == 0;
+        if ((isObserved || screen.unobservedSweepCount >= MAX_UNOBSERVED_SWEEP_COUNT)
+                && !Objects.equals(screen.isObserved, isObserved)) {
+            screen.isObserved = isObserved;
+            batch.observations.put(screen.route, isObserved);
+        }
+        int lossPpm = screen.loss.advanceTime(batch.sweepIntervalNs, screen.getPacketsPerSecond());
+        if (lossPpm != LossEstimate.NO_CHANGE) {
+            batch.lossesPpm.put(screen.route, lossPpm);
+        }
     }
 
     /** A key has the transit domain in its top 16 bits, then its kind, and then a link or two neighbours. */

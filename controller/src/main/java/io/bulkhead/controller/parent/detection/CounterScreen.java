@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.detection;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.RouteCounters;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cheaply picks out a route whose counters drift apart. It proves nothing: counts of one round are from different
@@ -65,6 +66,14 @@ final class CounterScreen {
     int idleSweepCount;
 
     boolean isReached;
+    /** The sweeps since its last domain counted a packet. */
+    int unobservedSweepCount;
+    /** What the route was last reported as; null before that. */
+    @Nullable
+    Boolean isObserved;
+
+    final LossEstimate loss = new LossEstimate();
+    private boolean hasNewArrival;
 
     /** The observers, and then the pairs. A sweep visits every route, so separate objects would cost cache misses. */
     private final long[] cells;
@@ -106,6 +115,12 @@ final class CounterScreen {
         packetsPerSecond += (float) (weight * (unratedPacketCount * SECOND_NS / elapsedNs - packetsPerSecond));
         idleSweepCount = unratedPacketCount > 0 ? 0 : idleSweepCount + 1;
         unratedPacketCount = 0;
+        unobservedSweepCount = hasNewArrival ? 0 : unobservedSweepCount + 1;
+        hasNewArrival = false;
+    }
+
+    boolean hasLastObserver() {
+        return cells[(observerCount - 1) * OBSERVER_SIZE + EXIT] >= 0;
     }
 
     boolean hasLastObserverCounted() {
@@ -144,6 +159,10 @@ final class CounterScreen {
         // A region has no counter for a source outside it.
         unratedPacketCount +=
                 observerIndex == (route.isInherited && cells[ROUND] == 0 ? 1 : 0) && increment > 0 ? increment : 0;
+        hasNewArrival |= observerIndex == observerCount - 1 && !isFirst && increment != 0 && packetCount > 0;
+        if (increment < 0) {
+            loss.resetBaseline();
+        }
         cells[observer + COUNT] = packetCount;
         cells[observer + INCREMENT] = increment;
         cells[observer + ROUND] = round;
@@ -172,6 +191,9 @@ final class CounterScreen {
         long excess = minDifference - cells[pair + MAX_DIFFERENCE];
         long lastDifference = cells[pair + LAST_DIFFERENCE];
         cells[pair + LAST_DIFFERENCE] = minDifference;
+        if (upstream == 0 && downstream == (observerCount - 1) * OBSERVER_SIZE) {
+            loss.addSample(minDifference, maxDifference, cells[upstream + COUNT]);
+        }
         long sentCount = cells[upstream + INCREMENT];
         // The counters of a new route start equal, and those of a restarted one do not.
         long sampleCount = ++cells[pair + SAMPLE_COUNT];

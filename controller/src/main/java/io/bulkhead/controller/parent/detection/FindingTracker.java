@@ -7,22 +7,23 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.LinkFaults;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowRecords;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.HealthTracker;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.Findings;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowHealth.Cause;
 import io.bulkhead.protocol.FlowHealth.Level;
 import io.bulkhead.protocol.ImpairedLeg;
+import io.bulkhead.protocol.Measurement;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,9 @@ public final class FindingTracker {
                 if (flow.owner == flow && flow.getHealth() != null) {
                     restoredHealth.addFlow(flow, flow.getHealth());
                 }
+                if (!FlowRecords.computeMeasurement(flow).equals(Measurement.getDefaultInstance())) {
+                    affectedFlows.add(flow);
+                }
             }
         }
     }
@@ -117,10 +121,9 @@ public final class FindingTracker {
             linkFaults.expireExcuses(nowNs);
             addAffectedFlows();
             affectedFlows.removeIf(direction -> !submitFindings(direction));
-            restoredHealth.releaseMeasuredFlows(nowNs);
         }
         if (endsRestoration) {
-            restoredHealth.endWaitForChildren(nowNs);
+            restoredHealth.endWaitForChildren();
         } else if (hasWaitEnded) {
             // The first answer of a child restarts the others' grace period, in which no flow may become healthy.
             restoredHealth.replaceDownWithUnknown();
@@ -139,7 +142,9 @@ public final class FindingTracker {
             if (findings != null) {
                 concernsRoutes |= findings.concernsRoutes();
                 for (Flow direction : listCandidateFlows(child, findings)) {
-                    if (findings.findHealth(direction, false) != null || hasImpairedFirstLeg(direction, findings)) {
+                    if (findings.findHealth(direction, false) != null
+                            || hasImpairedFirstLeg(direction, findings)
+                            || findings.getFlowKeys().contains(direction.key)) {
                         affectedFlows.add(direction);
                     }
                 }
@@ -179,14 +184,13 @@ public final class FindingTracker {
             return false;
         }
         boolean hasFinding = false;
-        List<Path> unverifiedPaths = new ArrayList<>();
         boolean dropsFrames = false;
+
         for (Path path : direction.getPaths()) {
             ImpairedLeg total = combinePathLegs(path);
-            if (total != null && total.getIsUnverified()) {
-                unverifiedPaths.add(path);
-                hasFinding = true;
-            }
+            FlowHealth doubt = findDoubt(path, total);
+            engine.health.setDoubt(path, doubt);
+            hasFinding |= doubt != null;
             if (total != null && total.getDropsFrames()) {
                 dropsFrames |= path.equals(direction.getPaths().get(0));
                 hasFinding = true;
@@ -195,10 +199,34 @@ public final class FindingTracker {
             engine.failures.impairPath(path, impairment);
             hasFinding |= impairment != null;
         }
-        engine.reportUnverifiedPaths(direction, unverifiedPaths);
+        ChildFindings source = findingsByDomain[direction.source.getDomain()];
+        if (source != null) {
+            Measurement measurement = source.findMeasurement(direction);
+            engine.health.setChildMeasurement(direction, measurement);
+            hasFinding |= !measurement.equals(Measurement.getDefaultInstance());
+        }
+        engine.health.refreshHealth(direction.owner);
         hasFinding |= submitHealth(direction, direction.source.getDomain(), dropsFrames);
         hasFinding |= submitHealth(direction, direction.destination.getDomain(), dropsFrames);
         return hasFinding;
+    }
+
+    private @Nullable FlowHealth findDoubt(Path path, @Nullable ImpairedLeg total) {
+        if (total != null && total.getIsUnverified()) {
+            return HealthTracker.PATH_UNVERIFIED;
+        }
+        if (total == null || !total.getIsQuarantined()) {
+            return null;
+        }
+        RouteRecord route = path.getRecord().getRoute();
+        for (int index = 0; index < route.getLinksCount(); index++) {
+            int domain = context.topology().getToDomain(route.getLinks(index));
+            ImpairedLeg leg = addLeg(null, domain, route.getLegIds(index));
+            if (leg != null && leg.getIsQuarantined()) {
+                return HealthTracker.createQuarantineHealth(domain);
+            }
+        }
+        return HealthTracker.createQuarantineHealth(path.direction.source.getDomain());
     }
 
     private boolean submitHealth(Flow direction, int domain, boolean dropsFrames) {
@@ -301,6 +329,7 @@ public final class FindingTracker {
         return sum.setExcessLatencyUs(IntMath.saturatedAdd(sum.getExcessLatencyUs(), excessUs))
                 .setDeliversNothing(sum.getDeliversNothing() || leg.getDeliversNothing())
                 .setDropsFrames(sum.getDropsFrames() || leg.getDropsFrames())
+                .setIsQuarantined(sum.getIsQuarantined() || leg.getIsQuarantined())
                 .setIsUnverified(sum.getIsUnverified() || leg.getIsUnverified())
                 .build();
     }

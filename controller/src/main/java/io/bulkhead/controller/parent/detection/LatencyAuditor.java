@@ -14,6 +14,7 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
+import io.bulkhead.controller.parent.update.HealthTracker;
 import io.bulkhead.protocol.ClockMarker;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.ReplicaTime;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * control channel can only lower it, and the time that the top group took to pass the marker on is added.
  * Queues raise it, but unlike distance
  * they vary, so the lower quartile of many samples counts, less a multiple of their spread.
+ *
+ * <p>Adding half of the markers' round trip gives an estimate that may be too high. It goes to {@link LatencyEstimates}.
  */
 public final class LatencyAuditor {
     /** With the interval, these two limit the cost to 256 probes a second, whatever the number of routes. */
@@ -62,7 +65,7 @@ public final class LatencyAuditor {
     private static final int SPREAD_MULTIPLE = 4;
 
     /** Queues drain, so a delay that lasts for this many consecutive audits, or 24 s, counts whatever its spread. */
-    private static final int SERIES_AUDIT_COUNT = 4;
+    static final int SERIES_AUDIT_COUNT = 4;
 
     /** An audit's floor is its lower quartile less this, for the scheduling delays of busy machines, which can last. */
     private static final long FLOOR_TOLERANCE_NS = 10 * Timing.MS;
@@ -72,14 +75,14 @@ public final class LatencyAuditor {
             .setCause(FlowHealth.Cause.LATENCY_EXCEEDED)
             .build();
 
-    private static final long NS_PER_US = 1_000;
+    static final long NS_PER_US = 1_000;
     private static final int MAX_REPLICA_COUNT = 4;
 
     private static final class Audit {
         final Route route;
         final LongArrayList delaysNs = new LongArrayList();
 
-        /** Each delay plus half of its markers' round trip, which a symmetric delay of a switch's connection does not change. */
+        /** See {@link Sample#getCompensatedDelayNs}. */
         final LongArrayList compensatedDelaysNs = new LongArrayList();
 
         int probeCount;
@@ -92,6 +95,10 @@ public final class LatencyAuditor {
             return computeQuartile(delaysNs, quartile);
         }
 
+        long getEstimateNs(int quartile) {
+            return Math.max(getQuartileNs(quartile), computeQuartile(compensatedDelaysNs, quartile)) - TOLERANCE_NS;
+        }
+
         long getControlDelayNs() {
             return computeQuartile(compensatedDelaysNs, 1) - getQuartileNs(1);
         }
@@ -102,7 +109,7 @@ public final class LatencyAuditor {
         }
     }
 
-    /** One probe and its two markers. The times are on the clock of {@code destination}. */
+    /** One probe and its markers. The times are on the clock of {@code destination}. */
     private static final class Sample {
         final Route route;
 
@@ -112,6 +119,7 @@ public final class LatencyAuditor {
         final Session destination;
         final long startNs;
         long sourceMarkerNonce;
+        long uncorrectedMarkerNonce;
 
         /** Of both markers together, on this controller's clock. */
         long markerRoundTripNs;
@@ -122,11 +130,20 @@ public final class LatencyAuditor {
         @Nullable
         Long markerTimeNs;
 
+        /** Without the correction for the time that the top group took. */
+        @Nullable
+        Long uncorrectedMarkerTimeNs;
+
         Sample(Route route, @Nullable Audit audit, Session destination, long startNs) {
             this.route = route;
             this.audit = audit;
             this.destination = destination;
             this.startNs = startNs;
+        }
+
+        /** Returns the latency if each control connection is as slow in one direction as in the other. */
+        long getCompensatedDelayNs(long arrivalNs, long markerNs) {
+            return limitDelay(arrivalNs - markerNs) + markerRoundTripNs / 2;
         }
     }
 
@@ -137,6 +154,7 @@ public final class LatencyAuditor {
     private final TrustRegistry trust;
     private final FindingTracker findings;
     private final DelayAttribution attribution;
+    private final LatencyEstimates estimates;
     private final ObjectLinkedOpenHashSet<Route> waitingRoutes = new ObjectLinkedOpenHashSet<>();
     private final Map<Route, Audit> audits = new LinkedHashMap<>();
     private final Map<Long, Sample> samplesByProbe = new LinkedHashMap<>();
@@ -161,7 +179,9 @@ public final class LatencyAuditor {
             Children children,
             FailureHandler failures,
             TrustRegistry trust,
-            FindingTracker findings) {
+            FindingTracker findings,
+            HealthTracker health) {
+        estimates = new LatencyEstimates(health);
         this.findings = findings;
         this.environment = environment;
         this.routes = routes;
@@ -197,28 +217,46 @@ public final class LatencyAuditor {
                 addMarker(sample, sample.destination)
                         .setEndpoint(sample.route.record.getEndpoint())
                         .addAllSentBefore(Iterables.limit(sentBefore, MAX_REPLICA_COUNT));
+                if (!sentBefore.isEmpty()) {
+                    sample.uncorrectedMarkerNonce = addMarker(sample, sample.destination)
+                            .setEndpoint(sample.route.record.getEndpoint())
+                            .getNonce();
+                }
             }
         } else if (sample.destination == child.getSession()) {
             samplesByMarker.remove(nonce);
-            sample.markerTimeNs = childTimeNs;
+            if (nonce != sample.uncorrectedMarkerNonce) {
+                sample.markerTimeNs = childTimeNs;
+            }
+            if (nonce == sample.uncorrectedMarkerNonce || sample.uncorrectedMarkerNonce == 0) {
+                sample.uncorrectedMarkerTimeNs = childTimeNs;
+            }
             sample.markerRoundTripNs = environment.getTimeNs() - sample.startNs;
             completeSample(sample);
         }
     }
 
+    private static long limitDelay(long delayNs) {
+        return Longs.constrainToRange(delayNs, -SAMPLE_TIMEOUT_NS, SAMPLE_TIMEOUT_NS);
+    }
+
     private void completeSample(Sample sample) {
-        if (sample.probeTimeNs == null || sample.markerTimeNs == null) {
+        if (sample.probeTimeNs == null || sample.markerTimeNs == null || sample.uncorrectedMarkerTimeNs == null) {
             return;
         }
-        long delayNs =
-                Longs.constrainToRange(sample.probeTimeNs - sample.markerTimeNs, -SAMPLE_TIMEOUT_NS, SAMPLE_TIMEOUT_NS);
+        long delayNs = limitDelay(sample.probeTimeNs - sample.markerTimeNs);
+        long compensatedNs = sample.getCompensatedDelayNs(sample.probeTimeNs, sample.uncorrectedMarkerTimeNs);
         Route route = sample.route;
         if (sample.audit != null) {
             sample.audit.delaysNs.add(Math.max(0, delayNs));
-            sample.audit.compensatedDelaysNs.add(delayNs + sample.markerRoundTripNs / 2);
-        } else if (delayNs - TOLERANCE_NS <= getClaimedNs(route) && !isImpaired(route) && !route.mayBeSlow()) {
-            pass.recordFastRoute(route);
+            sample.audit.compensatedDelaysNs.add(compensatedNs);
+        } else if (delayNs - TOLERANCE_NS <= getClaimedNs(route) && !isImpaired(route)) {
             floorsNsByRoute.remove(route);
+            if (compensatedNs - TOLERANCE_NS > getBoundNs(route) || LatencyEstimates.isPublished(route)) {
+                estimates.doubtfulRoutes.add(route);
+            } else {
+                pass.recordFastRoute(route);
+            }
         } else if (audits.containsKey(route)
                 || floorsNsByRoute.containsKey(route)
                 || Arrays.stream(route.domains).anyMatch(trust::isSuspect)) {
@@ -243,9 +281,10 @@ public final class LatencyAuditor {
             waitingRoutes.removeIf(route -> !route.isInUse());
             controlDelaysNsByRoute.keySet().removeIf(route -> !route.isInUse() || !isImpaired(route));
             floorsNsByRoute.keySet().removeIf(route -> !route.isInUse());
+            estimates.removeUnusedRoutes();
         }
-        while (audits.size() < MAX_AUDIT_COUNT && !waitingRoutes.isEmpty()) {
-            Route route = waitingRoutes.removeFirst();
+        while (audits.size() < MAX_AUDIT_COUNT && !(waitingRoutes.isEmpty() && estimates.doubtfulRoutes.isEmpty())) {
+            Route route = (waitingRoutes.isEmpty() ? estimates.doubtfulRoutes : waitingRoutes).removeFirst();
             if (route.isInUse()) {
                 audits.computeIfAbsent(route, Audit::new);
             }
@@ -277,14 +316,10 @@ public final class LatencyAuditor {
         return session.getOutbox().addClockMarkersBuilder().setNonce(nonce);
     }
 
-    /** Acts on the audit's result if it has one, and returns whether the audit has ended. */
-    private boolean concludeAudit(Audit audit, long nowNs) {
-        Route route = audit.route;
-        long claimedNs = getClaimedNs(route);
-        // What the tightest bound leaves for the route.
+    /** Returns what the tightest bound of its flows leaves for the route. */
+    private long getBoundNs(Route route) {
         long boundNs = Long.MAX_VALUE;
         for (Path path : route.paths) {
-
             if (path.direction.getPathsRevision() == path.flow.getRevision()
                     && path.direction.getPaths().contains(path)) {
                 long remainingUs = path.flow.getSpec().getMaxLatencyUs() - findings.getFirstLegLatencyUs(path);
@@ -292,7 +327,14 @@ public final class LatencyAuditor {
             }
         }
         // A route with the claimed latency is not at fault, however slow a first leg is.
-        boundNs = Math.max(boundNs, claimedNs);
+        return Math.max(boundNs, getClaimedNs(route));
+    }
+
+    /** Acts on the audit's result if it has one, and returns whether the audit has ended. */
+    private boolean concludeAudit(Audit audit, long nowNs) {
+        Route route = audit.route;
+        long claimedNs = getClaimedNs(route);
+        long boundNs = getBoundNs(route);
         if (audit.delaysNs.isEmpty() || !route.isInUse()) {
             return audit.probeCount >= MAX_UNANSWERED_COUNT || !route.isInUse();
         }
@@ -304,7 +346,12 @@ public final class LatencyAuditor {
             if (isFast) {
                 floorsNsByRoute.remove(route);
             }
-            return audit.probeCount >= MAX_PROBE_COUNT || (isFast && !isImpaired && !route.mayBeSlow());
+            boolean isRuledOut =
+                    isFast && !isImpaired && audit.getEstimateNs(2) <= boundNs && !LatencyEstimates.isPublished(route);
+            if (isRuledOut) {
+                estimates.clearEstimate(route);
+            }
+            return audit.probeCount >= MAX_PROBE_COUNT || isRuledOut;
         }
         long measuredNs = quartileNs - SPREAD_MULTIPLE * (audit.getQuartileNs(3) - audit.getQuartileNs(1));
         // Blame needs a wider margin than a move: the latency of a whole path.
@@ -315,9 +362,14 @@ public final class LatencyAuditor {
         if (isImpaired && isDelayMasked(audit, quartileNs, boundNs)) {
             return true;
         }
-        route.setMayBeSlow(route.mayBeSlow() && quartileNs > boundNs);
+
         long floorNs = audit.getQuartileNs(1) - FLOOR_TOLERANCE_NS;
         long provenNs = Math.max(measuredNs, extendSeries(route, floorNs));
+        if (audit.getEstimateNs(1) > boundNs) {
+            estimates.addEstimate(route, audit.getEstimateNs(1), provenNs, isImpaired || provenNs > boundNs);
+        } else {
+            estimates.clearEstimate(route);
+        }
         if (quartileNs <= boundNs && isImpaired) {
             failures.clearImpairment(route);
         } else if (isImpaired || (provenNs > boundNs && route.getImpairment() == null)) {

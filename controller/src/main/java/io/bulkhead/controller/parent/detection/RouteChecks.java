@@ -18,7 +18,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -98,7 +97,7 @@ final class RouteChecks {
     private final Int2ObjectMap<RouteCheck> checksByLabel = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<RouteCheck> measuringByLabel = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<LossyRoute> lossyRoutesByLabel = new Int2ObjectLinkedOpenHashMap<>();
-    private final List<Route> formerlyLossyRoutes = new ArrayList<>();
+
     private final CheckQuota quota = new CheckQuota();
 
     /** The passive checks that have new counts. */
@@ -161,9 +160,12 @@ final class RouteChecks {
         }
     }
 
-    /** Checks the route until {@link Route#mayBeLossy} is cleared. */
-    void addFormerlyLossyRoute(Route route) {
-        formerlyLossyRoutes.add(route);
+    /** Takes over an earlier leader's impairment, which lasts until the route has carried enough packets without loss. */
+    void adoptImpairment(Route route, Impairment impairment) {
+        LossyRoute lossy = new LossyRoute(route, impairment);
+        lossy.hasSteadyLoss = impairment.health().getLevel() == Level.DEGRADED
+                && !impairment.health().equals(LATE_HEALTH);
+        lossyRoutesByLabel.put(route.label, lossy);
     }
 
     boolean hasActiveCheck(Route route) {
@@ -219,8 +221,7 @@ final class RouteChecks {
         if (nowNs - reviewedNs >= RECHECK_INTERVAL_NS) {
             reviewedNs = nowNs;
             lossyRoutesByLabel.values().forEach(lossy -> checkRoute(lossy.route, true, nowNs));
-            formerlyLossyRoutes.removeIf(route -> !route.mayBeLossy());
-            formerlyLossyRoutes.forEach(route -> checkRoute(route, true, nowNs));
+
             checksByLabel.values().removeIf(check -> check.getIdleTimeNs(nowNs) > CHECK_LIFETIME_NS);
         }
         quota.fillFreeSlots(check -> activateCheck(check, nowNs));
@@ -400,8 +401,7 @@ final class RouteChecks {
     }
 
     private void clearIfRecovered(RouteCheck check) {
-        check.route.setMayBeLossy(check.route.mayBeLossy()
-                && !check.meter.isLossFree(0, check.route.links.length, RECOVERY_COUNT_AFTER_STEADY_LOSS));
+
         LossyRoute lossy = lossyRoutesByLabel.get(check.route.label);
         if (lossy == null) {
             return;

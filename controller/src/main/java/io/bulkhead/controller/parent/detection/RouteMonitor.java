@@ -10,6 +10,7 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
+import io.bulkhead.controller.parent.update.HealthTracker;
 import io.bulkhead.protocol.CounterRequest;
 import io.bulkhead.protocol.ImpairedRoute;
 import io.bulkhead.protocol.Report;
@@ -18,6 +19,7 @@ import io.bulkhead.routing.BoundaryTopology;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -53,6 +55,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     private final Children children;
     private final RouteTable routes;
     private final TrustRegistry trust;
+    private final HealthTracker health;
     private final CounterRounds rounds;
     private final CounterAnalysis analysis;
     private final RouteChecks checks;
@@ -69,7 +72,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     private CounterAnalysis.Batch batch = new CounterAnalysis.Batch();
     private boolean isAnalyzing;
     private boolean isSweepOpen;
-    private boolean hasPolled;
+
     private int routeCount;
     private long polledNs;
     private long sentinelsPolledNs;
@@ -85,7 +88,9 @@ public final class RouteMonitor implements RouteTable.Listener {
             RouteTable routes,
             TrustRegistry trust,
             FailureHandler failures,
+            HealthTracker health,
             LossAttribution attribution) {
+        this.health = health;
         this.environment = environment;
         this.network = network;
         this.children = children;
@@ -110,6 +115,15 @@ public final class RouteMonitor implements RouteTable.Listener {
         sweepStartNs = nowNs;
         sweepEndNs = nowNs;
         workerStartNs = nowNs;
+    }
+
+    /** Requires the routes' findings to be restored. */
+    public void adoptImpairments() {
+        for (Route route : routes.getRoutes()) {
+            if (route.isImpairedForAllPaths()) {
+                checks.adoptImpairment(route, Objects.requireNonNull(route.getImpairment()));
+            }
+        }
     }
 
     public long getLossyRouteCount() {
@@ -253,10 +267,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     }
 
     private void pollCounters(long nowNs) {
-        if (!hasPolled) {
-            hasPolled = true;
-            routes.getRoutes().stream().filter(route -> route.mayBeLossy()).forEach(checks::addFormerlyLossyRoute);
-        }
+
         if (isSweepOpen) {
             isSweepOpen = false;
             batch.sweepIntervalNs += nowNs - sweepEndNs;
@@ -343,6 +354,10 @@ public final class RouteMonitor implements RouteTable.Listener {
             progress.route().setSilentObserverIndex(progress.silentObserverIndex());
         }
         closed.anomalies.forEach(anomaly -> checks.checkRoute(anomaly.route(), anomaly.isSilent(), nowNs));
+        closed.observations.forEach(
+                (route, isObserved) -> health.setMeasurement(route, route.getMeasurement(), !isObserved));
+        closed.lossesPpm.forEach((route, lossPpm) -> health.setMeasurement(
+                route, route.getMeasurement().toBuilder().setLossPpm(lossPpm).build(), route.isUnobserved()));
         if (closed.sweepIntervalNs > 0) {
             blackholes.setWitnesses(closed.witnesses);
         }

@@ -96,8 +96,7 @@ public final class FlowLog {
             publishFlow(flow);
         } else if (refusal != null && !Objects.equals(refusal, previous)) {
             flow.refusal = refusal;
-            flow.isUnpublished = true;
-            markDirty(flow);
+            publishDetail(flow);
         }
     }
 
@@ -105,9 +104,14 @@ public final class FlowLog {
     public void publishHealth(Flow flow, @Nullable FlowHealth health) {
         if (!Objects.equals(health, flow.health)) {
             flow.health = health;
-            flow.isUnpublished = true;
-            markDirty(flow);
+            publishDetail(flow);
         }
+    }
+
+    /** As {@link #publishFlow}, without a history entry. */
+    public void publishDetail(Flow flow) {
+        flow.isUnpublished = true;
+        markDirty(flow);
     }
 
     /**

@@ -4,6 +4,7 @@ import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.Measurement;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.Comparator;
@@ -37,10 +38,33 @@ public final class FlowRecords {
         if (flow.health != null) {
             record.setHealth(flow.health);
         }
+        Measurement measurement = computeMeasurement(flow);
+        if (!measurement.equals(Measurement.getDefaultInstance())) {
+            record.setMeasurement(measurement);
+        }
         if (flow.inherited != null) {
             record.setInheritance(flow.inherited.toRecord(flow.destination));
         }
         return record.build();
+    }
+
+    /** Returns the higher loss and the higher latency of the active paths of the flow's directions. */
+    public static Measurement computeMeasurement(Flow flow) {
+        Measurement forward = getActiveMeasurement(flow);
+        if (flow.reverse == null) {
+            return forward;
+        }
+        Measurement reverse = getActiveMeasurement(flow.reverse);
+        return (reverse.getLatencyUs() > forward.getLatencyUs() ? reverse : forward)
+                .toBuilder()
+                        .setLossPpm(Math.max(forward.getLossPpm(), reverse.getLossPpm()))
+                        .build();
+    }
+
+    private static Measurement getActiveMeasurement(Flow direction) {
+        return direction.livePaths.isEmpty()
+                ? Measurement.getDefaultInstance()
+                : direction.livePaths.get(0).getMeasurement();
     }
 
     private static FlowRecord.Builder toDirectionRecord(Flow direction) {
@@ -106,6 +130,9 @@ public final class FlowRecords {
         flow.isSuperseded = record.getSuperseded();
         flow.groupRevision = record.getGroupRevision();
         paths.restorePaths(flow, record, nowNs);
+        if (!flow.livePaths.isEmpty() && flow.livePaths.get(0).isPlacedByChild()) {
+            flow.livePaths.get(0).childMeasurement = record.getMeasurement();
+        }
         flow.pinnedPaths = record.getPinnedPathsList();
         flow.groupPairIds = List.copyOf(record.getGroupPairIdsList());
         PinnedPaths.recordPlacement(flow);

@@ -43,6 +43,8 @@ public final class LogBatch {
 
     /** For each long path that is draining, a FlowRecord with only that path. */
     public static final int DRAINING_PATH_TABLE = 42;
+    /** RouteFindings, by label. */
+    public static final int ROUTE_FINDING_TABLE = 50;
 
     private final LeaderLog log;
     private List<Write> writes = new ArrayList<>();

@@ -1,9 +1,12 @@
 package io.bulkhead.controller.parent.state;
 
 import com.google.common.base.Preconditions;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.UnsignedInts;
 import io.bulkhead.allocation.RegionLeg;
 import io.bulkhead.model.QueueModel;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.Measurement;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
 import java.util.List;
@@ -37,6 +40,13 @@ public final class Path {
     /** Evidence against its first leg. */
     @Nullable
     Impairment impairment;
+
+    /** What the children's findings about its legs mean for its flow's health, without being a reason to move. */
+    @Nullable
+    FlowHealth doubt;
+
+    /** What the child that placed it has measured. */
+    Measurement childMeasurement = Measurement.getDefaultInstance();
 
     /** Within the flow's bound, and without later corrections, since the source may lie. */
     private final int agreedFirstLegLatencyUs;
@@ -120,6 +130,26 @@ public final class Path {
                                 getRecord(), flow.getSpec().getMaxLatencyUs())
                 ? route.impairment
                 : null;
+    }
+
+    public @Nullable FlowHealth getDoubt() {
+        return doubt;
+    }
+
+    /** Its latency includes the first leg, and is set only if it exceeds the flow's bound. */
+    public Measurement getMeasurement() {
+        if (route == null || route.measurement.equals(Measurement.getDefaultInstance())) {
+            return childMeasurement;
+        }
+        long latencyUs = Integer.toUnsignedLong(record.getFirstLegLatencyUs()) + route.measurement.getLatencyUs();
+        return route.measurement.getLatencyUs() > 0
+                        && latencyUs > flow.getSpec().getMaxLatencyUs()
+                ? route.measurement.toBuilder()
+                        .setLatencyUs(Ints.saturatedCast(latencyUs))
+                        .build()
+                : Measurement.newBuilder()
+                        .setLossPpm(route.measurement.getLossPpm())
+                        .build();
     }
 
     public static @Nullable Path findVersion(List<Path> paths, long version) {

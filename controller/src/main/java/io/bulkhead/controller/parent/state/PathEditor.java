@@ -2,7 +2,9 @@ package io.bulkhead.controller.parent.state;
 
 import com.google.common.base.Preconditions;
 import io.bulkhead.model.MeterLimit;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.Measurement;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -269,6 +271,17 @@ public final class PathEditor {
 
     public void setImpairment(Path path, @Nullable Impairment impairment) {
         path.impairment = impairment;
+    }
+
+    public void setDoubt(Path path, @Nullable FlowHealth doubt) {
+        path.doubt = doubt;
+    }
+
+    /** Returns whether the measurement has changed. */
+    public boolean setChildMeasurement(Path path, Measurement measurement) {
+        boolean isChanged = !measurement.equals(path.childMeasurement);
+        path.childMeasurement = measurement;
+        return isChanged;
     }
 
     public void correctRecord(Path path, PathRecord corrected) {

@@ -5,6 +5,7 @@ import io.bulkhead.model.MeterLimit;
 import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.Measurement;
 import io.bulkhead.protocol.Probe;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
@@ -111,10 +112,9 @@ public final class Route {
     @Nullable
     Impairment impairment;
 
-    /** A flow on it was degraded before this controller started, and no measurement has ruled that cause out. */
-    private boolean mayBeSlow;
-
-    private boolean mayBeLossy;
+    Measurement measurement = Measurement.getDefaultInstance();
+    /** Its last domain has counted neither data nor a probe lately. */
+    boolean isUnobserved;
 
     /** A probe has travelled along it. */
     private boolean isVerified;
@@ -328,6 +328,10 @@ public final class Route {
         return awaitedSinceNs != Long.MAX_VALUE;
     }
 
+    public long getLegLatencyUs() {
+        return legLatencyUs;
+    }
+
     public void setLegLatencyUs(long latencyUs) {
         legLatencyUs = latencyUs;
     }
@@ -391,19 +395,11 @@ public final class Route {
         return key.legIds[linkIndex];
     }
 
-    public boolean mayBeSlow() {
-        return mayBeSlow;
+    public Measurement getMeasurement() {
+        return measurement;
     }
 
-    public void setMayBeSlow(boolean mayBeSlow) {
-        this.mayBeSlow = mayBeSlow;
-    }
-
-    public boolean mayBeLossy() {
-        return mayBeLossy;
-    }
-
-    public void setMayBeLossy(boolean mayBeLossy) {
-        this.mayBeLossy = mayBeLossy;
+    public boolean isUnobserved() {
+        return isUnobserved;
     }
 }

@@ -105,9 +105,6 @@ final class FlowTask implements Flow.Attachment {
     @Nullable
     FlowHealth restoredHealth;
 
-    /** The paths that crossed a disconnected switch in the latest scan of the findings. */
-    List<Path> unverifiedPaths = List.of();
-
     /** No update starts before this time, so that refused flows can take the capacity that the last one held. */
     long pausedUntilNs = Long.MIN_VALUE;
 

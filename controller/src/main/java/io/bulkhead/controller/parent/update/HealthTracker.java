@@ -6,19 +6,29 @@ import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.RouteFindingLog;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.Measurement;
+import io.bulkhead.replication.StoreContents;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes the evidence that contradicts a flow's state and paths, and says so where nothing is known. */
-final class HealthTracker {
+public final class HealthTracker {
+    /** A domain can have itself quarantined during a storm, and thousands of flows may cross it. */
+    private static final int MAX_REFRESHES_PER_CHECK = 1_000;
+
     private static final FlowHealth SOURCE_UNREACHABLE =
             createHealth(FlowHealth.Level.UNKNOWN, FlowHealth.Cause.SOURCE_DOMAIN_UNREACHABLE);
-    private static final FlowHealth PATH_UNVERIFIED =
+    public static final FlowHealth PATH_UNVERIFIED =
             createHealth(FlowHealth.Level.UNKNOWN, FlowHealth.Cause.PATH_UNVERIFIED);
+    private static final FlowHealth LATENCY_UNVERIFIED =
+            createHealth(FlowHealth.Level.DEGRADED, FlowHealth.Cause.LATENCY_UNVERIFIED);
     static final FlowHealth REMOVAL_UNCONFIRMED =
             createHealth(FlowHealth.Level.UNKNOWN, FlowHealth.Cause.REMOVAL_UNCONFIRMED);
 
@@ -31,8 +41,41 @@ final class HealthTracker {
     /** The children that have confirmed nothing for longer than an election takes. */
     private final BitSet silentChildren = new BitSet();
 
+    private final BitSet quarantinedChildren = new BitSet();
+    private final ObjectLinkedOpenHashSet<Flow> outdatedFlows = new ObjectLinkedOpenHashSet<>();
+    private final RouteFindingLog routeFindings;
+
     HealthTracker(EngineContext context) {
         this.context = context;
+        routeFindings = new RouteFindingLog(context.parent.routes(), context.parent.batch());
+    }
+
+    /** Requires the flows to be restored. */
+    public void restoreRouteFindings(StoreContents store) {
+        routeFindings.restoreFindings(store);
+    }
+
+    /** Replaces the route's estimates, and whether its last domain has counted packets lately. */
+    public void setMeasurement(Route route, Measurement measurement, boolean isUnobserved) {
+        boolean isMeasurementChanged = !measurement.equals(route.getMeasurement());
+        if (route.isInUse() && (isMeasurementChanged || isUnobserved != route.isUnobserved())) {
+            routeFindings.setMeasurement(route, measurement, isUnobserved);
+            for (Path path : route.paths) {
+                outdatedFlows.add(path.flow);
+                if (isMeasurementChanged && path.direction.getPaths().indexOf(path) == 0) {
+                    context.log.publishDetail(path.flow);
+                }
+            }
+        }
+    }
+
+    /** Replaces what the source of {@code direction} has measured on an active path that it has placed itself. */
+    public void setChildMeasurement(Flow direction, Measurement measurement) {
+        Path active =
+                direction.getPaths().isEmpty() ? null : direction.getPaths().get(0);
+        if (active != null && active.isPlacedByChild() && context.paths.setChildMeasurement(active, measurement)) {
+            context.log.publishDetail(direction.owner);
+        }
     }
 
     private static FlowHealth createHealth(FlowHealth.Level level, FlowHealth.Cause cause) {
@@ -54,6 +97,16 @@ final class HealthTracker {
                 silentChildren.set(child.number, isSilent);
                 child.ingressFlows.forEach(direction -> refreshHealth(direction.owner));
             }
+            if (context.parent.trust().isQuarantined(child.number) != quarantinedChildren.get(child.number)) {
+                quarantinedChildren.flip(child.number);
+                child.ingressFlows.forEach(direction -> outdatedFlows.add(direction.owner));
+                context.parent.routes().getRoutes().stream()
+                        .filter(route -> route.findDomainIndex(child.number) > 0)
+                        .forEach(route -> route.paths.forEach(path -> outdatedFlows.add(path.flow)));
+            }
+        }
+        for (int count = 0; count < MAX_REFRESHES_PER_CHECK && !outdatedFlows.isEmpty(); count++) {
+            refreshHealth(outdatedFlows.removeFirst());
         }
     }
 
@@ -70,7 +123,7 @@ final class HealthTracker {
         refreshHealth(direction.owner);
     }
 
-    void refreshHealth(Flow flow) {
+    public void refreshHealth(Flow flow) {
         if (flow.getState() == FlowState.DELETED) {
             return;
         }
@@ -81,19 +134,41 @@ final class HealthTracker {
         if (context.parent.flows().hasPredecessor(flow)) {
             health = selectWorse(health, REMOVAL_UNCONFIRMED);
         }
-        if (isActivePathUnverified(flow) || (flow.getReverse() != null && isActivePathUnverified(flow.getReverse()))) {
-            health = selectWorse(health, PATH_UNVERIFIED);
+        // A flow that lacks a path in either direction is known to be down.
+        if (!flow.getPaths().isEmpty()
+                && (flow.getReverse() == null || !flow.getReverse().getPaths().isEmpty())) {
+            health = selectWorse(health, findDoubt(flow));
+            health = flow.getReverse() == null ? health : selectWorse(health, findDoubt(flow.getReverse()));
         }
         context.log.publishHealth(flow, selectWorse(health, FlowTask.of(flow).restoredHealth));
     }
 
-    /** Returns false if either direction has no path, since the flow is then known to be down. */
-    private static boolean isActivePathUnverified(Flow direction) {
-        List<Path> unverifiedPaths = FlowTask.of(direction).unverifiedPaths;
-        return !unverifiedPaths.isEmpty()
-                && direction.owner.getDirections().stream()
-                        .noneMatch(other -> other.getPaths().isEmpty())
-                && unverifiedPaths.contains(direction.getPaths().get(0));
+    /** Returns what keeps the active path from being `ok`, and is no reason to move it. */
+    private @Nullable FlowHealth findDoubt(Flow direction) {
+        Path active = direction.getPaths().get(0);
+        Route route = active.route;
+        FlowHealth health =
+                selectWorse(active.getDoubt(), route != null && route.isUnobserved() ? PATH_UNVERIFIED : null);
+        for (int index = 0; index < (route == null ? 1 : route.domains.length); index++) {
+            int domain = route == null ? direction.source.getDomain() : route.domains[index];
+            if (context.parent.trust().isQuarantined(domain)) {
+                health = selectWorse(health, createQuarantineHealth(domain));
+            }
+        }
+        return selectWorse(
+                health, route != null && active.getMeasurement().getLatencyUs() > 0 ? LATENCY_UNVERIFIED : null);
+    }
+
+    /** Replaces what the children's findings about its legs mean for the flow while {@code path} is active. */
+    public void setDoubt(Path path, @Nullable FlowHealth doubt) {
+        context.paths.setDoubt(path, doubt);
+    }
+
+    /** {@code child} is the quarantined domain, or contains it. */
+    public static FlowHealth createQuarantineHealth(int child) {
+        return createHealth(FlowHealth.Level.DEGRADED, FlowHealth.Cause.DOMAIN_QUARANTINED).toBuilder()
+                .setChild(child)
+                .build();
     }
 
     private @Nullable FlowHealth computeHealth(Flow direction) {

@@ -35,6 +35,7 @@ public final class PathValidator {
         PathRecord record = path.getRecord();
         if (path.getState() != PathState.LIVE
                 || (latencyUs <= record.getLatencyUs()
+                        && actual.getFirstLegLatencyUs() <= record.getFirstLegLatencyUs()
                         && record.getSharedSrlgsList().containsAll(sharedSrlgs))) {
             return;
         }

@@ -31,8 +31,11 @@ final class Retirer {
         paths = context.paths;
     }
 
+    /** Only the source can see its switch, so the word of a quarantined one frees capacity and confirms nothing. */
     void onRemovalConfirmed(Flow direction) {
-        if (isAwaitingRemoval(direction)) {
+        if (context.parent.trust().isQuarantined(direction.source.getDomain())) {
+            onIngressFenced(direction);
+        } else if (isAwaitingRemoval(direction)) {
             paths.confirmRemoval(direction);
             completeDelete(direction.owner);
         }
@@ -101,8 +104,11 @@ final class Retirer {
         long revision = resolveRevision(direction, status, livePaths);
         boolean isChanged = !livePaths.equals(previousPaths) || revision != direction.getPathsRevision();
 
+        // A new leader awaits every ingress, without having asked for a change.
+        boolean isRequested = direction.isAwaitingIngress()
+                && (isAdopted || keptPaths != null || FlowTask.of(flow).findMove() != null);
         if (direction.isDelegated()
-                && !direction.isAwaitingIngress()
+                && !isRequested
                 && flow.getState() == FlowState.INSTALLED
                 && !livePaths.equals(previousPaths)) {
             // The child has changed the paths by itself.

@@ -45,7 +45,7 @@ public final class UpdateEngine {
     private final Installer installer;
     private final Planner planner;
     private final Retirer retirer;
-    private final HealthTracker health;
+    public final HealthTracker health;
     private final Reconciler reconciler;
     private final Synchronizer synchronizer;
     private final FlowDamper damper;
@@ -139,12 +139,6 @@ public final class UpdateEngine {
     public void setRestoredHealth(Flow flow, @Nullable FlowHealth restoredHealth) {
         FlowTask.of(flow).restoredHealth = restoredHealth;
         health.refreshHealth(flow);
-    }
-
-    /** Replaces the list of the paths of {@code direction} that cross a disconnected switch. */
-    public void reportUnverifiedPaths(Flow direction, List<Path> paths) {
-        FlowTask.of(direction).unverifiedPaths = List.copyOf(paths);
-        health.refreshHealth(direction.owner);
     }
 
     public void onProbeReceived(int domain, long nonce) {
