@@ -18,8 +18,8 @@ the set-up of two `LiarRecoveryTest` cases, and seed 16 with four tiers (a flow 
 
 **Tests.** In `InteriorVerificationTest`: `flowsStayOnADisconnectedSwitchWithoutALoopbackEntry` and `newLeaderMovesFlowsOffADisconnectedSwitchWithoutTables`.
 
-**Expected to fail:** `InteriorVerificationTest.flowsLeaveADisconnectedSwitchThatHasLostOnlyItsSegments`, `InteriorVerificationTest.flowsLeaveADisconnectedSwitchWithoutTablesThatRejectedItsLoopbackEntry`.
-In both, three flows still lose every packet after 60 s.
+**[Fixed later](evidence-inside-a-domain.md):** `InteriorVerificationTest.flowsLeaveADisconnectedSwitchThatHasLostOnlyItsSegments`, `InteriorVerificationTest.flowsLeaveADisconnectedSwitchWithoutTablesThatRejectedItsLoopbackEntry`.
+In both, three flows still lost every packet after 60 s.
 
 ## Optional rules displaced a full switch's flows at its restart
 

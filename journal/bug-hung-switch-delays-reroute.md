@@ -22,9 +22,9 @@
 
 **Tests.** In `SynchronizationTest`: `hungSwitchWithABacklogStopsDelayingFlushes` and `slowSwitchWithABacklogStaysAvailable`. They replace a case that required the long timeout for a hung switch with 300 changes.
 
-## Two switches that hang together (open)
+## Two switches that hang together
 
 **Failed attempt.** The short timeout held whenever most switches had answered. The reroute tries the two one after the other, and took 2.1 to 2.5 s at five phases of the tick.
 That still misses the bound, and would take a minority of overloaded switches for silent, as [the first rule](openflow-driver.md#silent-switches) did. It was reverted.
 
-**Test.** `RerouteBoundTest.flowIsReroutedAroundTwoSwitchesThatHang`, which is expected to fail.
+**Test.** `RerouteBoundTest.flowIsReroutedAroundTwoSwitchesThatHang`. [Fixed later](switch-timeouts.md).

@@ -13,7 +13,7 @@
 
 **Cost.** One entry for each boundary port, and one entry and one meter on each switch with an endpoint. A port that is blocked in one direction counts as down in both.
 
-**Still open.** A switch that drops a local flow's packets although its tables are correct: no counter follows that flow's meter.
+**[Fixed later](evidence-inside-a-domain.md).** A switch that drops a local flow's packets although its tables are correct: no counter follows that flow's meter.
 One simple attempt counted as received on a link no more than its switch had sent on all ports. It found this loss, but 12 other tests failed, with healthy flows moved or degraded. A sound rule must subtract the probes that end at the switch,
 which a neighbour can send faster than a switch reports them, and the traffic of the switch's own hosts would still hide the loss. A counter for each flow at its last switch was not tried.
 

@@ -14,5 +14,5 @@ A batch of more than 16 modifications was still not read until the leader had se
 
 **Tests.** In `MeterHealthTest`: `rateChangeHidesNoMeterDrops` and `largeBatchOfRateChangesHidesNoMeterDrops`.
 
-**Expected to fail:** `MeterHealthTest.batchAboveTheLimitOfReadsHidesNoMeterDrops`.
+**[Fixed later](switch-timeouts.md):** `MeterHealthTest.batchAboveTheLimitOfReadsHidesNoMeterDrops`.
 A batch of 8,300 hides the drops of all 20 flows that had any, and one of 8,000 hides none. The test joins the parent's commands into one message; 8,300 simultaneous changes of local flows hid nothing.

@@ -1,4 +1,4 @@
-# A switch that applies 150 changes a second counts as silent (open)
+# A switch that applies 150 changes a second counts as silent
 
 **Found by** a model-made tester, as a lead.
 
@@ -8,4 +8,4 @@
 
 **No fix was tried.** More barriers only move the limit, at a cost for every switch that needs a run at full size. A longer timeout brings back the late reroute around a hung switch.
 
-**Test.** `SynchronizationTest.switchThatApplies150ChangesASecondStaysAvailable`, which is expected to fail.
+**Test.** `SynchronizationTest.switchThatApplies150ChangesASecondStaysAvailable`. [Fixed later](switch-timeouts.md).

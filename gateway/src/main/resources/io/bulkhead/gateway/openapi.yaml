@@ -717,6 +717,7 @@ components:
         Null if the health is `ok`; otherwise a cause such as `not_installed`, `no_standby`, `rules_not_met`,
         `path_failed`, `standby_failed`, `packet_loss`, `latency_exceeded`, `access_port_down`, `rule_missing`,
         `latency_unverified`, `domain_quarantined`, `removal_unconfirmed`, `path_unverified`, `meter_exceeded`,
+        `mtu_too_small`, `port_too_slow`, `frames_dropped`,
         `fragments_dropped`, `source_domain_unreachable` or `ingress_switch_disconnected`.
 
     ChangeCause: {type: string, enum: [request, path_failure, retry, maintenance, reoptimization]}
