@@ -186,7 +186,7 @@ final class Candidate {
 
     private static int[] getHeldSrlgs(DomainPlan plan, int pathIndex) {
         Side side = findSide(plan, pathIndex);
-        return side == null || !plan.isHeld() ? IntSets.EMPTY : side.getHeldSrlgs();
+        return side == null || !plan.isHeld() ? IntSets.EMPTY : side.heldSrlgs;
     }
 
     private static @Nullable Side findSide(DomainPlan plan, int pathIndex) {
@@ -205,7 +205,7 @@ final class Candidate {
         }
         for (DomainPlan plan : plans) {
             Side side = findSide(plan, pathIndex);
-            latencyUs = Latency.add(latencyUs, side == null ? 0 : side.getHeldLatencyUs());
+            latencyUs = Latency.add(latencyUs, side == null ? 0 : side.heldLatencyUs);
         }
         return latencyUs;
     }
@@ -227,7 +227,7 @@ final class Candidate {
         for (DomainPlan plan : plans) {
             Side side = findSide(plan, pathIndex);
             for (int index = 0; side != null && index < side.legs.length; index++) {
-                legs[side.legs[index]] = side.heldLegs.get(index);
+                legs[side.legs[index]] = side.heldLegs[index];
             }
         }
         return legs;

@@ -3,12 +3,13 @@ package io.bulkhead.allocation;
 import static io.bulkhead.routing.InvalidClaimException.MALFORMED;
 import static io.bulkhead.routing.InvalidClaimException.PHANTOM_ENDPOINT;
 
+import com.google.common.primitives.Ints;
 import io.bulkhead.allocation.Correction.Alternative;
+import io.bulkhead.allocation.DomainPlan.Side;
 import io.bulkhead.allocation.LegBounds.Row;
 import io.bulkhead.protocol.CostAlternative;
 import io.bulkhead.protocol.CostCorrection;
 import io.bulkhead.protocol.CostRow;
-import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.routing.IntSets;
 import io.bulkhead.routing.InteriorRouter;
 import io.bulkhead.routing.InvalidClaimException;
@@ -26,19 +27,22 @@ final class CorrectionParser {
 
     private final Demand demand;
     private final int domain;
-    private final LegRequest request;
+    private final List<Side> sides;
     private final int endpointIndex;
 
-    CorrectionParser(Demand demand, int domain, LegRequest request) {
+    CorrectionParser(Demand demand, int domain, List<Side> sides) {
         this.demand = demand;
         this.domain = domain;
-        this.request = request;
+        this.sides = sides;
         endpointIndex = demand.getEndpointIndex(domain);
     }
 
     /** The sides of the result are those of the request. */
     Correction parseCorrection(CostCorrection message) throws InvalidClaimException {
         DomainCosts.checkMaxSize("alternatives", message.getAlternativesCount(), InteriorRouter.MAX_ALTERNATIVE_COUNT);
+        if (sides.size() == 1 && message.getAlternativesCount() > 1) {
+            throw new InvalidClaimException(MALFORMED, "a correction for one side has several alternatives");
+        }
         DomainCosts.checkMaxSize("terminals", message.getTerminalsCount(), endpointIndex + 1);
         int[] columns = new int[message.getTerminalsCount()];
         for (int column = 0; column < columns.length; column++) {
@@ -67,9 +71,9 @@ final class CorrectionParser {
     private Alternative parseAlternative(CostAlternative message, int[] columns, boolean areRowsExact)
             throws InvalidClaimException {
         DomainCosts.checkMaxSize("rows", message.getRowsCount(), 4 * (endpointIndex + 1));
-        List<List<Row>> sides = List.of(new ArrayList<>(2), new ArrayList<>(2));
+        List<List<Row>> rowsBySide = List.of(new ArrayList<>(2), new ArrayList<>(2));
         for (CostRow row : message.getRowsList()) {
-            if (row.getSide() < 0 || row.getSide() >= request.getSidesCount()) {
+            if (row.getSide() < 0 || row.getSide() >= sides.size()) {
                 throw new InvalidClaimException(MALFORMED, "side " + row.getSide() + " is not in the request");
             }
             DomainCosts.checkSize("latencies_us", row.getLatenciesUsCount(), columns.length);
@@ -81,14 +85,14 @@ final class CorrectionParser {
                 // That column is the destination, which is no entry.
                 latenciesUs[endpointIndex] = 0;
             }
-            List<Row> rows = sides.get(row.getSide());
+            List<Row> rows = rowsBySide.get(row.getSide());
             rows.add(new Row(
                     parseTerminal(row.getTerminal(), !row.getInbound()),
                     row.getInbound(),
                     latenciesUs,
                     areRowsExact && rows.size() < MAX_EXACT_ROW_COUNT));
         }
-        return new Alternative(createBounds(sides.get(0)), createBounds(sides.get(1)));
+        return new Alternative(createBounds(rowsBySide.get(0)), createBounds(rowsBySide.get(1)));
     }
 
     private static @Nullable LegBounds createBounds(List<Row> rows) {
@@ -110,14 +114,14 @@ final class CorrectionParser {
     }
 
     private int[] parseAssumedSrlgs(CostCorrection message, int side) throws InvalidClaimException {
-        if (side >= message.getAssumedSrlgsCount() || side >= request.getSidesCount()) {
+        if (side >= message.getAssumedSrlgsCount() || side >= sides.size()) {
             return IntSets.EMPTY;
         }
-        List<Integer> avoidedSrlgs = request.getSides(side).getAvoidedSrlgsList();
-        DomainCosts.checkMaxSize("assumed_srlgs", message.getAssumedSrlgs(side).getSrlgsCount(), avoidedSrlgs.size());
+        int[] avoidedSrlgs = sides.get(side).avoidedSrlgs;
+        DomainCosts.checkMaxSize("assumed_srlgs", message.getAssumedSrlgs(side).getSrlgsCount(), avoidedSrlgs.length);
         int[] srlgs = IntSets.EMPTY;
         for (int srlg : message.getAssumedSrlgs(side).getSrlgsList()) {
-            if (!avoidedSrlgs.contains(srlg)) {
+            if (!Ints.contains(avoidedSrlgs, srlg)) {
                 throw new InvalidClaimException(MALFORMED, "assumed SRLG " + srlg + " is not in avoided_srlgs");
             }
             srlgs = IntSets.add(srlgs, srlg);

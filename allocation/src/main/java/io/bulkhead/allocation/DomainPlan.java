@@ -11,14 +11,17 @@ import io.bulkhead.protocol.HeldLeg;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.SideRequest;
+import io.bulkhead.protocol.allocation.PackedRequest;
 import io.bulkhead.routing.IntSets;
 import io.bulkhead.routing.InvalidClaimException;
 import io.bulkhead.routing.Latency;
 import io.bulkhead.routing.PortContract;
 import io.bulkhead.routing.Terminal;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One domain's part of a candidate: the legs that it needs, the request for them, and what the domain holds. */
@@ -29,7 +32,7 @@ final class DomainPlan {
     final List<Side> sides = new ArrayList<>(2);
 
     private final Demand demand;
-    private @Nullable LegRequest request;
+    private boolean isAsked;
     private @Nullable LegAnswer answer;
     private boolean held;
     private boolean hasRaisedLeg;
@@ -45,7 +48,7 @@ final class DomainPlan {
 
     /** Returns whether a request was made and not answered. */
     boolean lacksAnswer() {
-        return request != null && answer == null;
+        return isAsked && answer == null;
     }
 
     boolean hasAnswer() {
@@ -53,14 +56,14 @@ final class DomainPlan {
     }
 
     void setAnswer(LegAnswer received) {
-        if (request != null) {
+        if (isAsked) {
             answer = received;
         }
     }
 
     boolean isWithinTargets() {
         for (Side side : sides) {
-            if (side.getHeldLatencyUs() > side.targetUs) {
+            if (side.heldLatencyUs > side.targetUs) {
                 return false;
             }
         }
@@ -77,7 +80,7 @@ final class DomainPlan {
             for (int index = 0; index < sides.size(); index++) {
                 Side previousSide = previous.sides.get((index + shift) % sides.size());
                 held &= sides.get(index).canAdopt(previousSide);
-                sides.get(index).heldLegs = previousSide.heldLegs;
+                sides.get(index).setHeldLegs(previousSide.heldLegs);
             }
         }
     }
@@ -86,21 +89,38 @@ final class DomainPlan {
         held = false;
     }
 
-    /** Completes {@code builder} with the sides. */
-    LegRequest createRequest(LegRequest.Builder builder) {
+    /** Adds the sides to {@code builder}, without their targets and limits. */
+    LegRequest.Builder addSides(LegRequest.Builder builder) {
         for (Side side : sides) {
-            SideRequest.Builder message =
-                    SideRequest.newBuilder().setTargetUs(side.targetUs).setLimitUs(side.limitUs);
-            for (int leg : side.legs) {
-                message.addTerminals(side.path.getEntryTerminal(leg)).addTerminals(side.path.getExitTerminal(leg));
-            }
+            SideRequest.Builder message = SideRequest.newBuilder();
+            side.visitTerminals(message::addTerminals);
             for (int srlg : side.avoidedSrlgs) {
                 message.addAvoidedSrlgs(srlg);
             }
             builder.addSides(message);
         }
-        request = builder.build();
-        return request;
+        return builder;
+    }
+
+    /** Adds to {@code key} all that {@link #addSides} depends on. */
+    void addSidesToKey(IntArrayList key) {
+        for (Side side : sides) {
+            key.add(side.legs.length);
+            side.visitTerminals(key::add);
+            key.add(side.avoidedSrlgs.length);
+            key.addElements(key.size(), side.avoidedSrlgs);
+        }
+    }
+
+    Step.DomainRequest createRequest(PackedRequest.Shape shape) {
+        isAsked = true;
+        int[] budgetsUs = new int[2 * sides.size()];
+        for (int index = 0; index < sides.size(); index++) {
+            budgetsUs[2 * index] = sides.get(index).targetUs;
+            budgetsUs[2 * index + 1] = sides.get(index).limitUs;
+        }
+        return new Step.DomainRequest(
+                domain, new PackedRequest(shape, demand.spec().getBandwidthKbps(), budgetsUs));
     }
 
     /** Validates the legs of the answer and records them as held. */
@@ -116,11 +136,12 @@ final class DomainPlan {
         DomainCosts.checkSize("legs", received.getLegsCount(), legCount);
         int position = 0;
         for (Side side : sides) {
-            side.heldLegs = received.getLegsList().subList(position, position + side.legs.length);
-            position += side.legs.length;
-            for (int index = 0; index < side.legs.length; index++) {
-                checkLeg(side, side.legs[index], side.heldLegs.get(index));
+            HeldLeg[] legs = new HeldLeg[side.legs.length];
+            for (int index = 0; index < legs.length; index++) {
+                legs[index] = received.getLegs(position++);
+                checkLeg(side, side.legs[index], legs[index]);
             }
+            side.setHeldLegs(legs);
         }
         held = true;
         for (int sideIndex = 0; sideIndex < sides.size() && held; sideIndex++) {
@@ -144,12 +165,11 @@ final class DomainPlan {
                 answer = createCeilingRejection(sideIndex, leg);
                 return;
             }
-            HeldLeg heldLeg = side.heldLegs.get(index);
+            HeldLeg heldLeg = side.heldLegs[index];
             int floorUs = contract.getFloorUs(entryIndex, exitIndex);
             if (Latency.clampLatency(heldLeg.getLatencyUs()) < floorUs) {
-                side.heldLegs = new ArrayList<>(side.heldLegs);
-                side.heldLegs.set(
-                        index, heldLeg.toBuilder().setLatencyUs(floorUs).build());
+                side.heldLegs[index] = heldLeg.toBuilder().setLatencyUs(floorUs).build();
+                side.setHeldLegs(side.heldLegs);
                 hasRaisedLeg = true;
             }
         }
@@ -212,8 +232,8 @@ final class DomainPlan {
         } else if (!received.hasCorrection()) {
             throw new InvalidClaimException(MALFORMED, "an answer above target_us has no correction");
         }
-        Correction correction =
-                findings.addCorrection(demand, domain, Objects.requireNonNull(request), received.getCorrection());
+        Correction correction = new CorrectionParser(demand, domain, sides).parseCorrection(received.getCorrection());
+        findings.addCorrection(received.getCorrection(), correction);
         if (!correction.contradictsPaths(sides.get(0).path, sides.size() == 2 ? sides.get(1).path : null)) {
             findings.proposeExclusion(excludeLegs(correction));
         } else {
@@ -237,6 +257,8 @@ final class DomainPlan {
 
     /** The legs of one path in the domain. */
     static final class Side {
+        private static final HeldLeg[] NO_LEGS = {};
+
         final int pathIndex;
         final AbstractPath path;
 
@@ -247,8 +269,10 @@ final class DomainPlan {
         final int targetUs;
         final int limitUs;
 
-        /** Parallel to {@code legs}; meaningful only if the plan is held. */
-        List<HeldLeg> heldLegs = List.of();
+        // Meaningful only if the plan is held. The legs are parallel to {@code legs}.
+        HeldLeg[] heldLegs = NO_LEGS;
+        int heldLatencyUs;
+        int[] heldSrlgs = IntSets.EMPTY;
 
         Side(int pathIndex, AbstractPath path, int[] legs, int[] avoidedSrlgs, int targetUs, int limitUs) {
             this.pathIndex = pathIndex;
@@ -259,26 +283,27 @@ final class DomainPlan {
             this.limitUs = limitUs;
         }
 
-        int getHeldLatencyUs() {
-            int latencyUs = 0;
-            for (HeldLeg leg : heldLegs) {
-                latencyUs = Latency.add(latencyUs, Latency.clampLatency(leg.getLatencyUs()));
+        private void visitTerminals(IntConsumer visitor) {
+            for (int leg : legs) {
+                visitor.accept(path.getEntryTerminal(leg));
+                visitor.accept(path.getExitTerminal(leg));
             }
-            return latencyUs;
         }
 
-        int[] getHeldSrlgs() {
-            int[] srlgs = IntSets.EMPTY;
+        private void setHeldLegs(HeldLeg[] newLegs) {
+            heldLegs = newLegs;
+            heldLatencyUs = 0;
+            heldSrlgs = IntSets.EMPTY;
             for (HeldLeg leg : heldLegs) {
+                heldLatencyUs = Latency.add(heldLatencyUs, Latency.clampLatency(leg.getLatencyUs()));
                 for (int index = 0; index < leg.getSharedSrlgsCount(); index++) {
-                    srlgs = IntSets.add(srlgs, leg.getSharedSrlgs(index));
+                    heldSrlgs = IntSets.add(heldSrlgs, leg.getSharedSrlgs(index));
                 }
             }
-            return srlgs;
         }
 
         private boolean canAdopt(Side previous) {
-            if (previous.legs.length != legs.length || previous.getHeldLatencyUs() > targetUs) {
+            if (previous.legs.length != legs.length || previous.heldLatencyUs > targetUs) {
                 return false;
             }
             for (int index = 0; index < legs.length; index++) {
@@ -286,7 +311,7 @@ final class DomainPlan {
                     return false;
                 }
             }
-            for (int srlg : previous.getHeldSrlgs()) {
+            for (int srlg : previous.heldSrlgs) {
                 if (Ints.contains(avoidedSrlgs, srlg)) {
                     return false;
                 }

@@ -1,7 +1,6 @@
 package io.bulkhead.allocation;
 
 import io.bulkhead.protocol.CostCorrection;
-import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.InvalidClaimException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -61,7 +60,7 @@ final class Findings {
     private final List<Correction> proposedExclusions = new ArrayList<>(0);
     private boolean isCandidateCorrected;
 
-    record CorrectedRequest(int domain, LegRequest request, CostCorrection correction, Correction bounds) {
+    record CorrectedRequest(int domain, CostCorrection correction, Correction bounds) {
         boolean hasConditions() {
             return correction.getBoundsConditionId() != 0;
         }
@@ -84,16 +83,11 @@ final class Findings {
         }
     }
 
-    /** Validates and adds a domain's correction of {@code request}. */
-    Correction addCorrection(Demand demand, int domain, LegRequest request, CostCorrection message)
-            throws InvalidClaimException {
-        Correction correction = new CorrectionParser(demand, domain, request).parseCorrection(message);
-        if (request.getSidesCount() == 1 && correction.alternatives().size() > 1) {
-            throw new InvalidClaimException(
-                    InvalidClaimException.MALFORMED, "a correction for one side has several alternatives");
-        }
+    /** {@code correction} is the parsed {@code message}. */
+    void addCorrection(CostCorrection message, Correction correction) {
+        int domain = correction.domain();
         corrections.add(correction);
-        correctedRequests.add(new CorrectedRequest(domain, request, message, correction));
+        correctedRequests.add(new CorrectedRequest(domain, message, correction));
         if (message.getCapacityLimited()) {
             fullDomains.set(domain);
         }
@@ -104,7 +98,6 @@ final class Findings {
         if (message.getEndpointUnavailable()) {
             unavailableRegion = domain;
         }
-        return correction;
     }
 
     /** The premises must be for the same requests. */

@@ -355,7 +355,8 @@ final class Planner {
 
     /** The survivor has no partner. What its domains said was about legs disjoint from it, and no longer applies. */
     private void discardSurvivor(PathRecord discarded) {
-        findings.discardAnswers(domain -> hasLegIn(discarded, domain));
+        findings.discardAnswers(
+                domain -> domain == demand.sourceDomain() || requests.entersDomain(List.of(discarded), domain));
         survivor = null;
         candidate = null;
         assumePremises();
@@ -389,11 +390,5 @@ final class Planner {
                 survivor == null ? List.of() : List.of(survivor),
                 findings,
                 createFlowCuts(view).createCharge(view, next));
-    }
-
-    private boolean hasLegIn(PathRecord path, int domain) {
-        return domain == demand.sourceDomain()
-                || path.getRoute().getLinksList().stream()
-                        .anyMatch(link -> demand.topology().getToDomain(link) == domain);
     }
 }

@@ -5,7 +5,10 @@ import io.bulkhead.protocol.LegCredit;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
+import io.bulkhead.protocol.allocation.PackedRequest.Shape;
 import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.IntKeyCache;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -19,6 +22,9 @@ import java.util.function.IntPredicate;
 record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths related, boolean keepsReservations) {
     /** A full matrix costs a domain one search for each port, and saves rounds only if the domain keeps failing. */
     private static final int ALL_ROWS_FAILURE_COUNT = 3;
+
+    private static final ThreadLocal<IntKeyCache<Shape>> SHARED_SHAPES =
+            ThreadLocal.withInitial(() -> new IntKeyCache<>(1 << 13));
 
     /** Returns whether a directed link has the bandwidth. The negotiation holds {@code heldLinks} already. */
     IntPredicate createCapacityTest(long[] residualKbps, int[] heldLinks) {
@@ -84,10 +90,52 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
         return new Step.Ask(candidate.getLinks(), requests, candidate.getDomains(), charge);
     }
 
+    /** Most requests are for transit through a domain in which the flow has no legs yet, and many flows share their shape. */
     private Step.DomainRequest createRequest(DomainPlan plan, List<PathRecord> fixedPaths, Findings findings) {
+        if (!isShapeShared(plan.domain, fixedPaths, findings)) {
+            return plan.createRequest(createShape(plan, fixedPaths, findings));
+        }
+        IntKeyCache<Shape> shapes = SHARED_SHAPES.get();
+        IntArrayList key = shapes.clearKey();
+        key.add((demand.rules().node() ? 1 : 0)
+                | (demand.rules().srlg() ? 2 : 0)
+                | (demand.spec().getBidirectional() ? 4 : 0)
+                | (keepsReservations ? 8 : 0)
+                | (findings.needsConditions ? 16 : 0));
+        plan.addSidesToKey(key);
+        Shape shape = shapes.findValue();
+        if (shape == null) {
+            shape = createShape(plan, fixedPaths, findings);
+            shapes.putValue(shape);
+        }
+        return plan.createRequest(shape);
+    }
+
+    private boolean isShapeShared(int domain, List<PathRecord> fixedPaths, Findings findings) {
+        return !demand.isEndDomain(domain)
+                && !demand.topology().isRegion(domain)
+                && related.equals(RelatedPaths.NONE)
+                && findings.getFailureCount(domain) == 0
+                && !entersDomain(heldPaths, domain)
+                && !entersDomain(fixedPaths, domain);
+    }
+
+    boolean entersDomain(List<PathRecord> paths, int domain) {
+        for (int position = 0; position < paths.size(); position++) {
+            RouteRecord route = paths.get(position).getRoute();
+            for (int index = 0; index < route.getLinksCount(); index++) {
+                if (demand.topology().getToDomain(route.getLinks(index)) == domain) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Whatever this sets for a {@linkplain #isShapeShared shared shape} must be in the key of {@link #createRequest}. */
+    private Shape createShape(DomainPlan plan, List<PathRecord> fixedPaths, Findings findings) {
         BoundaryTopology topology = demand.topology();
         LegRequest.Builder request = LegRequest.newBuilder()
-                .setBandwidthKbps(demand.spec().getBandwidthKbps())
                 .setNodeDisjoint(demand.rules().node())
                 .setSrlgDisjoint(demand.rules().srlg())
                 .setBidirectional(demand.spec().getBidirectional())
@@ -110,7 +158,7 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
                 }
             }
         }
-        return new Step.DomainRequest(plan.domain, plan.createRequest(request));
+        return new Shape(plan.addSides(request).build());
     }
 
     static LegCredit.Builder createCredit(PathRecord path, long legId) {

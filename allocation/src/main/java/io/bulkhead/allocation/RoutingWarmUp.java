@@ -148,7 +148,8 @@ public final class RoutingWarmUp {
             if (random.nextInt(64) != 0) {
                 ask.requests()
                         .forEach(request -> negotiation.addAnswer(
-                                request.domain(), answerRequest(request.domain(), request.request())));
+                                request.domain(),
+                                answerRequest(request.domain(), request.packed().unpackRequest())));
             }
             step = advanceNegotiation(negotiation, view);
         }

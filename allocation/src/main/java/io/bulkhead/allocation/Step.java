@@ -2,7 +2,6 @@ package io.bulkhead.allocation;
 
 import io.bulkhead.model.Refusal;
 import io.bulkhead.protocol.LegAnswer;
-import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.allocation.PackedRequest;
 import io.bulkhead.routing.InvalidClaimException;
@@ -27,11 +26,7 @@ public sealed interface Step {
     record Ask(int[] directedLinks, List<DomainRequest> requests, BitSet domains, CutLedger.Charge charge)
             implements Step {}
 
-    record DomainRequest(int domain, LegRequest request, PackedRequest packed) {
-        public DomainRequest(int domain, LegRequest request) {
-            this(domain, request, new PackedRequest(request));
-        }
-    }
+    record DomainRequest(int domain, PackedRequest packed) {}
 
     /** Only from {@link Negotiation#advanceBriefly}: {@code search} can take 100 ms, and returns any other step. */
     record Deferred(Supplier<Step> search) implements Step {}

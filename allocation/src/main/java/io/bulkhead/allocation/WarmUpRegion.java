@@ -88,8 +88,8 @@ final class WarmUpRegion {
                 negotiation.addAnswer(
                         child,
                         topTopology.isRegion(child)
-                                ? answerRequest(request.request(), residualsKbps)
-                                : domains.apply(child, request.request()));
+                                ? answerRequest(request.packed().unpackRequest(), residualsKbps)
+                                : domains.apply(child, request.packed().unpackRequest()));
             }
         }
         return step;
@@ -102,7 +102,9 @@ final class WarmUpRegion {
         for (; step instanceof Step.Ask ask; step = negotiation.advance(view, residualsKbps)) {
             ask.requests()
                     .forEach(childRequest -> negotiation.addAnswer(
-                            childRequest.domain(), domains.apply(childRequest.domain(), childRequest.request())));
+                            childRequest.domain(),
+                            domains.apply(
+                                    childRequest.domain(), childRequest.packed().unpackRequest())));
         }
         Step.Answered answered = (Step.Answered) step;
         answered.legs().forEach(leg -> legs.put(leg.id(), leg));

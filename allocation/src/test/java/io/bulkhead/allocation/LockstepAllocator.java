@@ -1,12 +1,18 @@
 package io.bulkhead.allocation;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.bulkhead.allocation.SimulatedNetwork.Outcome;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
+import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.allocation.ReserveWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -66,11 +72,20 @@ final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Fl
     private final BlockSearch<Flow> search;
     private final PriorityQueue<Flow> contended = new PriorityQueue<>(RANK_ORDER);
     private final List<Flow> advanced = new ArrayList<>();
+
+    /** By domain. Nothing reads the batches, but their encoding belongs to the parent's time. */
+    private final ReserveWriter[] writers;
+
     private List<Flow> pending = List.of();
     private int pendingIndex;
 
     LockstepAllocator(SimulatedNetwork simulation, List<FlowSpec> specs, UnaryOperator<Runnable> forkTask) {
         this.simulation = simulation;
+        writers = new ReserveWriter[simulation.domains.size()];
+        // As on the wire, equal answers are one object.
+        Interner<LegAnswer> answers = Interners.newStrongInterner();
+        simulation.answerFilter = (domain, answer) ->
+                answers.intern(answer.toBuilder().clearFreeKbps().build());
         search = new BlockSearch<>(this, forkTask);
         specs.forEach(spec -> flows.add(new Flow(flows.size(), spec)));
     }
@@ -112,6 +127,7 @@ final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Fl
             simulation.reportCuts();
             long startNs = clock.getAsLong();
             pendingIndex = 0;
+            Arrays.setAll(writers, domain -> new ReserveWriter());
             search.runSearches(Integer.MAX_VALUE);
             roundTimesNs.add(clock.getAsLong() - startNs);
             answerRound();
@@ -208,6 +224,9 @@ final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Fl
                 return;
             }
             simulation.cutLedger.addCharge(ask.charge(), 0);
+            ReserveWriter.Header header =
+                    new ReserveWriter.Header(Reserve.newBuilder().setFlowKey(flow.index));
+            ask.requests().forEach(request -> writers[request.domain()].addRequest(header, request.packed()));
         }
         advanced.add(flow);
     }

@@ -88,8 +88,9 @@ final class SimulatedGroup {
         Step step = advance.get();
         for (; step instanceof Step.Ask ask; step = advance.get()) {
             ask.requests()
-                    .forEach(request ->
-                            addAnswer.accept(request.domain(), askChild(request.domain(), request.request())));
+                    .forEach(request -> addAnswer.accept(
+                            request.domain(),
+                            askChild(request.domain(), request.packed().unpackRequest())));
         }
         assertThat(step).isNotInstanceOf(Step.Invalid.class);
         return step;

@@ -380,7 +380,8 @@ final class SimulatedNetwork {
         void answerRequests(Step.Ask ask, Negotiation negotiation) {
             for (Step.DomainRequest request : ask.requests()) {
                 SimulatedDomain domain = domains.get(request.domain());
-                LegOffer offer = domain.router.answerRequest(request.request(), null, null, domain.legs::get);
+                LegOffer offer =
+                        domain.router.answerRequest(request.packed().unpackRequest(), null, null, domain.legs::get);
                 List<Leg> legs = Lists.newArrayList(Iterables.concat(offer.legs(), offer.reverseLegs()));
                 legs.forEach(leg -> domain.legs.put(leg.getId(), leg));
                 replaceLegs(request.domain(), legs);

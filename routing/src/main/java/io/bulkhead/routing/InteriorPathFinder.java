@@ -10,6 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Searches for single paths inside a domain, for one bandwidth at a time. */
 final class InteriorPathFinder {
+    /**
+     * @param usedLinks the directed links of the shortest paths, all of which had the capacity
+     * @param fullLinks the directed links that the search skipped for their capacity
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Distances(int[] distancesUs, int[] usedLinks, int[] fullLinks) {}
+
     private final InteriorGraph graph;
     private final InteriorState state;
     private final CapacityLedger ledger;
@@ -18,8 +25,10 @@ final class InteriorPathFinder {
     private final RiskSet avoidedRisks;
     private final int[] zeroRemainingUs;
     private final int[] pathLinks;
-    private final DistanceCache distanceCache = new DistanceCache();
-    private final IntArrayList cacheKey = new IntArrayList();
+
+    /** In a storm many flows need the same row of a correction. A key has all that the search depended on, but capacity. */
+    private final IntKeyCache<Distances> distanceCache = new IntKeyCache<>(1 << 10);
+
     private final boolean[] isOnPath;
 
     /** The directed links that the latest search skipped for their residual capacity, in the direction of traffic. */
@@ -142,13 +151,13 @@ final class InteriorPathFinder {
             Arrays.fill(distancesUs, Latency.UNREACHABLE);
             return distancesUs;
         }
-        cacheKey.clear();
+        IntArrayList cacheKey = distanceCache.clearKey();
         cacheKey.add(state.getVersion());
         cacheKey.add(inbound ? ~origin : origin);
         cacheKey.add(switches.length);
         cacheKey.addElements(cacheKey.size(), switches);
         avoidedRiskList.appendTo(cacheKey);
-        DistanceCache.Entry cached = distanceCache.findEntry(cacheKey);
+        Distances cached = distanceCache.findValue();
         if (cached != null && isCurrent(cached)) {
             return cached.distancesUs();
         }
@@ -158,11 +167,8 @@ final class InteriorPathFinder {
         for (int index = 0; index < switches.length; index++) {
             distancesUs[index] = tree.getDistanceUs(switches[index]);
         }
-        distanceCache.putEntry(new DistanceCache.Entry(
-                cacheKey.toIntArray(),
-                distancesUs,
-                collectTreeLinks(origin, switches, reversal),
-                skippedLinks.toIntArray()));
+        distanceCache.putValue(
+                new Distances(distancesUs, collectTreeLinks(origin, switches, reversal), skippedLinks.toIntArray()));
         return distancesUs;
     }
 
@@ -215,7 +221,7 @@ final class InteriorPathFinder {
     }
 
     /** The distances are the same as long as their paths have the capacity, and the links that lacked it still do. */
-    private boolean isCurrent(DistanceCache.Entry entry) {
+    private boolean isCurrent(Distances entry) {
         for (int link : entry.usedLinks()) {
             if (!hasCapacity(link)) {
                 return false;

@@ -8,25 +8,53 @@ import io.bulkhead.protocol.LegRequest;
  * create it, so that the controller's thread only compares bytes.
  */
 public final class PackedRequest {
-    final LegRequest shape;
-    final ByteString shapeBytes;
-    final int bandwidthKbps;
+    /** A request without its bandwidth, targets and limits. */
+    public static final class Shape {
+        final LegRequest request;
+        final ByteString bytes;
 
-    /** The target and the limit of each side. */
+        public Shape(LegRequest request) {
+            this.request = request;
+            bytes = request.toByteString();
+            // The hash is memoized.
+            int unused = bytes.hashCode();
+        }
+    }
+
+    final Shape shape;
+    final int bandwidthKbps;
     final int[] budgetsUs;
 
-    public PackedRequest(LegRequest request) {
-        bandwidthKbps = request.getBandwidthKbps();
-        budgetsUs = listBudgetsUs(request);
-        LegRequest.Builder builder = request.toBuilder().clearBandwidthKbps();
+    /** @param budgetsUs the target and the limit of each side */
+    public PackedRequest(Shape shape, int bandwidthKbps, int[] budgetsUs) {
+        this.shape = shape;
+        this.bandwidthKbps = bandwidthKbps;
+        this.budgetsUs = budgetsUs;
+    }
+
+    static PackedRequest packRequest(LegRequest request) {
+        LegRequest.Builder shape = request.toBuilder().clearBandwidthKbps();
         for (int index = 0; index < request.getSidesCount(); index++) {
-            builder.setSides(
+            shape.setSides(
                     index, request.getSides(index).toBuilder().clearTargetUs().clearLimitUs());
         }
-        shape = builder.build();
-        shapeBytes = shape.toByteString();
-        // The hash is memoized.
-        int unused = shapeBytes.hashCode();
+        return new PackedRequest(new Shape(shape.build()), request.getBandwidthKbps(), listBudgetsUs(request));
+    }
+
+    public LegRequest unpackRequest() {
+        return unpackRequest(shape.request, bandwidthKbps, budgetsUs);
+    }
+
+    static LegRequest unpackRequest(LegRequest shape, int bandwidthKbps, int[] budgetsUs) {
+        LegRequest.Builder request = shape.toBuilder().setBandwidthKbps(bandwidthKbps);
+        for (int side = 0; side < shape.getSidesCount(); side++) {
+            request.setSides(
+                    side,
+                    shape.getSides(side).toBuilder()
+                            .setTargetUs(budgetsUs[2 * side])
+                            .setLimitUs(budgetsUs[2 * side + 1]));
+        }
+        return request.build();
     }
 
     static int[] listBudgetsUs(LegRequest request) {

@@ -39,19 +39,11 @@ public record ReserveRow(long flowKey, long requestId, int rank, int bandwidthKb
     }
 
     public Reserve toReserve() {
-        LegRequest.Builder request = getShape().toBuilder().setBandwidthKbps(bandwidthKbps);
-        for (int side = 0; side < request.getSidesCount(); side++) {
-            request.setSides(
-                    side,
-                    request.getSides(side).toBuilder()
-                            .setTargetUs(getTargetUs(side))
-                            .setLimitUs(getLimitUs(side)));
-        }
         return template.toBuilder()
                 .setFlowKey(flowKey)
                 .setRequestId(requestId)
                 .setRank(rank)
-                .setRequest(request)
+                .setRequest(PackedRequest.unpackRequest(getShape(), bandwidthKbps, budgetsUs))
                 .build();
     }
 }

@@ -19,7 +19,8 @@ public final class ReserveWriter {
     public static ReserveBatch packReserves(List<Reserve> reserves) {
         ReserveWriter writer = new ReserveWriter();
         for (Reserve reserve : reserves) {
-            writer.addRequest(new Header(reserve.toBuilder().clearRequest()), new PackedRequest(reserve.getRequest()));
+            writer.addRequest(
+                    new Header(reserve.toBuilder().clearRequest()), PackedRequest.packRequest(reserve.getRequest()));
         }
         return writer.buildBatch();
     }
@@ -56,13 +57,13 @@ public final class ReserveWriter {
 
     private int addTemplate(Header header, PackedRequest request) {
         ByteString key = header.optionBytes.isEmpty()
-                ? request.shapeBytes
-                : request.shapeBytes.concat(SEPARATOR).concat(header.optionBytes);
+                ? request.shape.bytes
+                : request.shape.bytes.concat(SEPARATOR).concat(header.optionBytes);
         Integer index = templateIndexes.get(key);
         if (index == null) {
             index = batch.getTemplatesCount();
             templateIndexes.put(key, index);
-            batch.addTemplates(header.options.toBuilder().setRequest(request.shape));
+            batch.addTemplates(header.options.toBuilder().setRequest(request.shape.request));
         }
         return index;
     }
