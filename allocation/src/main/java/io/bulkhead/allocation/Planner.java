@@ -60,6 +60,7 @@ final class Planner {
     private @Nullable Candidate candidate;
     private CutLedger.Snapshot cuts = CutLedger.Snapshot.NONE;
     private int maxRoundCount = MAX_ROUND_COUNT;
+    private boolean ignoresCuts;
     private int askCount;
     private int answeredCount;
     private boolean isCandidateCompliant;
@@ -175,12 +176,15 @@ final class Planner {
         return askDomains(view, next);
     }
 
-    /** If this finds nothing, the flow asks for legs across a full cut, because only a correction proves that it does not fit. */
+    /** Once this finds nothing, the flow asks for legs across full cuts, because only corrections prove that it does not fit. */
     private @Nullable Candidate findWithinCuts(TopologyView view, IntPredicate hasCapacity) {
-        return cuts.hasFullCuts(demand.bandwidthKbps())
-                ? search.findAlternative(
-                        new SearchGraph(view, hasCapacity, createFlowCuts(view)), survivor, 2 * demand.boundUs())
-                : null;
+        if (ignoresCuts || !cuts.hasFullCuts(demand.bandwidthKbps())) {
+            return null;
+        }
+        Candidate found = search.findAlternative(
+                new SearchGraph(view, hasCapacity, createFlowCuts(view)), survivor, 2 * demand.boundUs());
+        ignoresCuts = found == null;
+        return found;
     }
 
     private FlowCuts createFlowCuts(TopologyView view) {

@@ -7,11 +7,13 @@ import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.InteriorCuts;
 import io.bulkhead.routing.InteriorGraph;
 import io.bulkhead.routing.InteriorRouter;
 import io.bulkhead.routing.InvalidClaimException;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.LegOffer;
+import io.bulkhead.routing.ReportedCuts;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -39,6 +41,7 @@ public final class RoutingWarmUp {
     private final List<InteriorRouter> routers;
     private final Long2ObjectMap<Leg> legs = new Long2ObjectOpenHashMap<>();
     private final long[] residualsKbps;
+    private final CutLedger cuts;
     private final BitSet usableLinks = new BitSet();
     private int agreedCount;
     private int refusedCount;
@@ -52,6 +55,7 @@ public final class RoutingWarmUp {
         topology = new BoundaryTopology(inventories.parent());
         graphs = inventories.domains().stream().map(InteriorGraph::new).toList();
         routers = graphs.stream().map(InteriorRouter::new).toList();
+        cuts = new CutLedger(routers.size());
         residualsKbps = new long[topology.getDirectedLinkCount()];
         Arrays.setAll(residualsKbps, topology::getCapacityKbps);
         usableLinks.set(0, topology.getLinkCount());
@@ -101,9 +105,26 @@ public final class RoutingWarmUp {
         }
         failLinks();
         view = createView(hasUnavailableDomain);
+        reportCuts();
         for (int index = 0; index < FLOW_COUNT; index++) {
             List<PathRecord> held = paths.get(index);
             negotiateFlow(view, specs.get(index), held.subList(0, Math.min(held.size(), random.nextInt(3))));
+        }
+    }
+
+    private void reportCuts() {
+        for (int domain = 0; domain < routers.size(); domain++) {
+            InteriorCuts interior = routers.get(domain).createCuts();
+            interior.searchCuts();
+            try {
+                cuts.setCuts(
+                        domain,
+                        ReportedCuts.NONE.withChanges(
+                                interior.takeChanges(), graphs.get(domain).getSwitchCount()),
+                        Long.MAX_VALUE);
+            } catch (InvalidClaimException exception) {
+                throw new IllegalStateException("warm-up domain " + domain + " has invalid cuts", exception);
+            }
         }
     }
 
@@ -145,7 +166,8 @@ public final class RoutingWarmUp {
         Step step = advanceNegotiation(negotiation, view);
         while (step instanceof Step.Ask ask) {
             // An Ask is sometimes not sent, as when its links no longer fit.
-            if (random.nextInt(64) != 0) {
+            if (random.nextInt(64) != 0 && cuts.hasRoom(ask.charge())) {
+                cuts.addCharge(ask.charge(), 0);
                 ask.requests()
                         .forEach(request -> negotiation.addAnswer(
                                 request.domain(),
@@ -163,6 +185,7 @@ public final class RoutingWarmUp {
     }
 
     private Step advanceNegotiation(Negotiation negotiation, TopologyView view) {
+        negotiation.setCuts(cuts.createSnapshot());
         Step step = negotiation.advanceBriefly(view, residualsKbps);
         return step instanceof Step.Deferred deferred ? deferred.search().get() : step;
     }

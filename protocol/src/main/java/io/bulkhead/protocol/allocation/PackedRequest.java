@@ -2,6 +2,7 @@ package io.bulkhead.protocol.allocation;
 
 import com.google.protobuf.ByteString;
 import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.Reserve;
 
 /**
  * A {@link LegRequest}, divided into the shape that many flows share and the numbers that they do not. A worker should
@@ -10,14 +11,16 @@ import io.bulkhead.protocol.LegRequest;
 public final class PackedRequest {
     /** A request without its bandwidth, targets and limits. */
     public static final class Shape {
-        final LegRequest request;
+        /** Has only the request. */
+        final Reserve template;
+
         final ByteString bytes;
 
         public Shape(LegRequest request) {
-            this.request = request;
+            template = Reserve.newBuilder().setRequest(request).build();
             bytes = request.toByteString();
-            // The hash is memoized.
-            int unused = bytes.hashCode();
+            // The hash and the size are memoized.
+            int unused = bytes.hashCode() + template.getSerializedSize();
         }
     }
 
@@ -42,7 +45,7 @@ public final class PackedRequest {
     }
 
     public LegRequest unpackRequest() {
-        return unpackRequest(shape.request, bandwidthKbps, budgetsUs);
+        return unpackRequest(shape.template.getRequest(), bandwidthKbps, budgetsUs);
     }
 
     static LegRequest unpackRequest(LegRequest shape, int bandwidthKbps, int[] budgetsUs) {

@@ -63,7 +63,12 @@ public final class ReserveWriter {
         if (index == null) {
             index = batch.getTemplatesCount();
             templateIndexes.put(key, index);
-            batch.addTemplates(header.options.toBuilder().setRequest(request.shape.request));
+            batch.addTemplates(
+                    header.optionBytes.isEmpty()
+                            ? request.shape.template
+                            : header.options.toBuilder()
+                                    .setRequest(request.shape.template.getRequest())
+                                    .build());
         }
         return index;
     }
