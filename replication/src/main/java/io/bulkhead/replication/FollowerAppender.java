@@ -218,6 +218,8 @@ final class FollowerAppender extends LogAppenderBase {
             } else {
                 sendSnapshot(snapshot);
             }
+            // Ratis deposes a leader whose followers seem not to answer.
+            getFollower().updateLastRpcResponseTime();
             if (!reachable) {
                 reachable = true;
                 LOGGER.info("Replicating to {} again", getFollowerId());

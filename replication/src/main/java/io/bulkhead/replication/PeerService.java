@@ -104,6 +104,7 @@ final class PeerService {
     private byte[] acceptHeartbeat(String peerId, long term) throws IOException {
         checkRecoveredInTerm(term);
         failureDetector.recordContact(peerId, System.nanoTime());
+        RatisInternals.resetElectionTimer(division);
         return new byte[0];
     }
 

@@ -15,9 +15,6 @@ final class RatisSettings {
     /** The most entry or snapshot bytes in one request. */
     static final int MAX_REQUEST_BYTES = 2 * EntryCodec.MAX_PAYLOAD_BYTES;
 
-    /** Ratis's timers cannot be turned off, and must fit an int in milliseconds. */
-    private static final TimeDuration NEVER = TimeDuration.valueOf(20, TimeUnit.DAYS);
-
     private RatisSettings() {}
 
     static RaftProperties create(Path storageDirectory, Tuning tuning, boolean hasPeers) {
@@ -26,8 +23,9 @@ final class RatisSettings {
         RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
 
         // ElectionMonitor makes these decisions.
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, NEVER);
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, NEVER);
+        TimeDuration timeout = TimeDuration.valueOf(tuning.ratisTimeout().toMillis(), TimeUnit.MILLISECONDS);
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, timeout);
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, timeout);
         RaftServerConfigKeys.LeaderElection.setPreVote(properties, false);
 
         // TermLog bounds the entries in flight, and never retries one.

@@ -7,6 +7,7 @@ import java.time.Duration;
  *
  * @param heartbeatInterval how often an idle leader contacts each follower
  * @param electionTimeout how long followers tolerate a silent leader on a machine that is not overloaded
+ * @param ratisTimeout that of Ratis's own elections, which {@link ElectionMonitor} replaces
  * @param batchInterval the least time between two batches that are not full, under sustained load
  * @param snapshotLogBytes the least growth of the log between two snapshots
  * @param burstLogBytes how much further the log may grow while a burst of writes postpones a snapshot
@@ -15,10 +16,14 @@ import java.time.Duration;
 record Tuning(
         Duration heartbeatInterval,
         Duration electionTimeout,
+        Duration ratisTimeout,
         Duration batchInterval,
         long snapshotLogBytes,
         long burstLogBytes,
         long segmentBytes) {
+    /** Ratis's timers cannot be turned off, and must fit an int in milliseconds. */
+    static final Duration MAX_RATIS_TIMEOUT = Duration.ofDays(20);
+
     private static final long MIN_SEGMENT_BYTES = 128 << 10;
     private static final long MAX_SEGMENT_BYTES = 4 << 20;
 
@@ -30,6 +35,7 @@ record Tuning(
         return new Tuning(
                 Duration.ofMillis(250),
                 Duration.ofMillis(1000),
+                MAX_RATIS_TIMEOUT,
                 Duration.ofMillis(12),
                 2 * segmentBytes,
                 32 << 20,

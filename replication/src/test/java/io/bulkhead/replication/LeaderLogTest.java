@@ -115,7 +115,8 @@ class LeaderLogTest extends GroupFixture {
     void commitsThroughEitherFollowerWithoutWaitingForAHeartbeat() throws Exception {
         Duration hour = Duration.ofHours(1);
         group.close();
-        group = new TestGroup(directory, 3, new Tuning(hour, hour, Duration.ZERO, 1 << 20, 0, 1 << 20));
+        group = new TestGroup(
+                directory, 3, new Tuning(hour, hour, Tuning.MAX_RATIS_TIMEOUT, Duration.ZERO, 1 << 20, 0, 1 << 20));
         group.startAll();
         group.commitValues(5);
 

@@ -180,6 +180,24 @@ class ReplicaTest extends GroupFixture {
         assertThat(identity).content().startsWith("format=3 ");
     }
 
+    /** Heartbeats bypass Ratis, whose own timers would otherwise end the term. */
+    @Test
+    void idleGroupKeepsItsLeaderBeyondTheTimeoutOfRatis() throws Exception {
+        Duration timeout = Duration.ofSeconds(3);
+        group.close();
+        group = new TestGroup(
+                directory, 3, new Tuning(Duration.ofMillis(40), timeout, timeout, Duration.ZERO, 1 << 20, 0, 1 << 20));
+        group.startAll();
+        group.commitValues(1);
+        TestReplica leader = group.awaitLeader();
+        long term = leader.getStatus().term();
+
+        TestGroup.awaitCondition()
+                .during(timeout.multipliedBy(3))
+                .failFast(() -> leader.getTerm() == null || leader.getStatus().term() != term)
+                .until(() -> true);
+    }
+
     @Test
     void refusesASnapshotOfAnotherFormatVersion() throws Exception {
         group.startAll();

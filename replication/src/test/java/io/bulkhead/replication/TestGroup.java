@@ -66,7 +66,14 @@ final class TestGroup {
 
     /** Has small sizes, so that a few writes cause snapshots and purges. */
     static Tuning createTuning(Duration electionTimeout) {
-        return new Tuning(Duration.ofMillis(40), electionTimeout, Duration.ofMillis(1), 64 << 10, 0, 16 << 10);
+        return new Tuning(
+                Duration.ofMillis(40),
+                electionTimeout,
+                Tuning.MAX_RATIS_TIMEOUT,
+                Duration.ofMillis(1),
+                64 << 10,
+                0,
+                16 << 10);
     }
 
     static ConditionFactory awaitCondition() {

@@ -26,6 +26,15 @@ public final class RatisInternals {
         }
     }
 
+    /** Tells Ratis's own timer of a heartbeat that has bypassed it. */
+    public static void resetElectionTimer(RaftServer.Division division) {
+        // The only type of update that begins or ends no operation.
+        ((RaftServerImpl) division)
+                .getRole()
+                .getFollowerState()
+                .ifPresent(state -> state.updateLastRpcTime(FollowerState.UpdateType.REQUEST_VOTE));
+    }
+
     /** Stops the thread that would depose a leader after a pause. No setting keeps it from waking every 300 ms. */
     public static void stopPauseMonitor(RaftServer server) {
         ((JvmPauseMonitor) readField(server, "pauseMonitor")).stop();
