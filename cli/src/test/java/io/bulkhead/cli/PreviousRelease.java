@@ -4,6 +4,7 @@ import static io.bulkhead.cli.TestDeployment.TIMEOUT;
 import static io.bulkhead.cli.TestDeployment.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Resources;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.Deployment;
@@ -22,30 +23,41 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.GeneralSecurityException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 
 /**
- * What a deployment of version 0.2.0 wrote until SIGTERM stopped it. The archive has no keys.
+ * What a deployment of an earlier release wrote until SIGTERM stopped it. The archive has no keys. {@code record-release.py}
+ * writes one.
  *
  * <ul>
  *   <li>{@code network.json}, {@code flows.csv}: its input
  *   <li>{@code flows.json}: its last listing of the flows
+ *   <li>{@code audit.json}, after 0.2.0: its audit log, with the tokens {@code kept} and the revoked {@code leaked}
  *   <li>{@code deployment/}: the inventories and the replicas' data
  *   <li>{@code backups/GROUP}: the output of {@code bulkhead backup}
  *   <li>{@code rules/DATAPATH_ID}: the last leader's role request, and every table change, in OpenFlow's wire format
  * </ul>
  */
-record PreviousRelease(Path directory) {
+record PreviousRelease(String version, Path directory) {
     private static final List<String> DOMAINS = List.of("west", "carrier", "east");
     private static final int SWITCHES_PER_DOMAIN = 2;
 
-    static PreviousRelease extractArchive(Path directory) throws IOException {
-        extractEntries("", directory);
-        return new PreviousRelease(directory);
+    static PreviousRelease extractArchive(String version, Path directory) throws IOException {
+        PreviousRelease release = new PreviousRelease(version, directory);
+        release.extractEntries("", directory);
+        return release;
+    }
+
+    boolean isOldest() {
+        return version.equals("0.2.0");
     }
 
     Path getBackupFile(String group) {
@@ -60,6 +72,24 @@ record PreviousRelease(Path directory) {
     void createDeployment(Deployment deployment, int firstPort) throws IOException {
         runCommand(
                 "init", directory.resolve("network.json"), "--directory", deployment.root(), "--first-port", firstPort);
+        removeNewFields(deployment);
+        if (isOldest()) {
+            removeOpenFlowAuthorities(deployment);
+        }
+        extractEntries("deployment/", deployment.root());
+    }
+
+    private static void removeNewFields(Deployment deployment) throws IOException {
+        for (String name : deployment.readListenAddresses().keySet()) {
+            ObjectNode config = deployment.getProcess(name).readConfig(ObjectNode.class);
+            config.remove("public_metrics");
+            config.path("tokens")
+                    .forEach(token -> ((ObjectNode) token).remove(List.of("created_at_ms", "expires_at_ms")));
+            deployment.getProcess(name).writeConfig(config);
+        }
+    }
+
+    private static void removeOpenFlowAuthorities(Deployment deployment) throws IOException {
         Directories.deleteTree(deployment.root().resolve("openflow-authorities"));
         for (String name : deployment.listProcessNames()) {
             Files.deleteIfExists(
@@ -70,7 +100,6 @@ record PreviousRelease(Path directory) {
             deployment.openAuthority().copyCertificate(switches.getCredentialsDirectory());
             deployment.openAuthority().copyRevocations(switches.getCredentialsDirectory());
         }
-        extractEntries("deployment/", deployment.root());
     }
 
     /** Acts as each domain's first replica, which must not be running, until its switches have the archive's rules. */
@@ -81,8 +110,7 @@ record PreviousRelease(Path directory) {
                     .getListenAddress(Service.OPENFLOW)
                     .port();
             try (Credentials credentials = replica.loadCredentials();
-                    ServerSocket server = credentials
-                            .createJdkContext(peer -> peer.isSwitchOf(domain))
+                    ServerSocket server = createOpenFlowContext(credentials, domain)
                             .getServerSocketFactory()
                             .createServerSocket(port, SWITCHES_PER_DOMAIN, InetAddress.getLoopbackAddress())) {
                 server.setSoTimeout((int) TIMEOUT.toMillis());
@@ -93,6 +121,19 @@ record PreviousRelease(Path directory) {
                     }
                 }
             }
+        }
+    }
+
+    private static SSLContext createOpenFlowContext(Credentials credentials, String domain) throws IOException {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(
+                    new KeyManager[] {credentials.createOpenFlowKeyManager()},
+                    new TrustManager[] {credentials.createTrustManager(peer -> peer.isSwitchOf(domain))},
+                    null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IOException(e);
         }
     }
 
@@ -123,9 +164,9 @@ record PreviousRelease(Path directory) {
         }
     }
 
-    private static void extractEntries(String prefix, Path outputDirectory) throws IOException {
-        try (ZipInputStream archive =
-                new ZipInputStream(Resources.getResource("deployment-0.2.0.zip").openStream())) {
+    private void extractEntries(String prefix, Path outputDirectory) throws IOException {
+        try (ZipInputStream archive = new ZipInputStream(
+                Resources.getResource("deployment-" + version + ".zip").openStream())) {
             for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
                 if (entry.getName().startsWith(prefix)) {
                     Path path = outputDirectory.resolve(entry.getName().substring(prefix.length()));

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.ClientConfig;
+import io.bulkhead.client.Flow;
 import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.lab.dataplane.EmulatedNetwork;
 import io.bulkhead.lab.dataplane.LabClock;
@@ -29,15 +30,16 @@ import java.util.Set;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Follows the upgrade steps of the changelog on what version 0.2.0 left, while packets flow. */
+/** Follows the upgrade steps of the changelog on what each release left, while packets flow. */
 final class UpgradeIT {
-    @ParameterizedTest(name = "restoresBackups={0}")
-    @ValueSource(booleans = {false, true})
-    void keepsEveryFlowAndPacket(boolean restoresBackups, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root)
+    @ParameterizedTest(name = "version={0} restoresBackups={1}")
+    @CsvSource({"0.2.0, false", "0.2.0, true", "0.3.0, false", "0.3.0, true", "0.4.0, false", "0.4.0, true"})
+    void keepsEveryFlowAndPacket(
+            String version, boolean restoresBackups, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root)
             throws IOException, InterruptedException {
-        PreviousRelease release = PreviousRelease.extractArchive(root.resolve("release"));
+        PreviousRelease release = PreviousRelease.extractArchive(version, root.resolve("release"));
         Workload workload = WorkloadFiles.read(release.directory());
         List<FlowSpec> installedFlows = workload.flows().stream()
                 .filter(flow -> !flow.getId().equals("refused"))
@@ -60,9 +62,22 @@ final class UpgradeIT {
 
                 servers.start(servers.listServers());
                 servers.waitUntilReady(servers.listServers());
-                installCopy(client, installedFlows.get(0), 6_000);
-                assertThat(runCommand("upgrade", "--directory", directory))
-                        .contains("Group parent has its contracts", "Domain carrier has a new OpenFlow authority");
+                if (release.isOldest()) {
+                    assertTransitNeedsContracts(client, installedFlows.get(0));
+                    assertThat(runCommand("upgrade", "--directory", directory))
+                            .contains(
+                                    "Group parent has its contracts",
+                                    "Domain carrier has a new OpenFlow authority",
+                                    "now expire");
+                } else {
+                    installCopy(client, installedFlows.get(0), 6_000);
+                    assertThat(
+                                    restoresBackups
+                                            ? runCommand("upgrade", "--directory", directory)
+                                            : upgradeFullLinks(client, directory))
+                            .contains("reserve 60%", "now expire");
+                    assertSameRecords(client, release, restoresBackups);
+                }
                 assertThat(runCommand("upgrade", "--directory", directory)).isEmpty();
                 assertThat(runCommand(
                                 "network", "apply", servers.deployment.getNetworkFile(), "--directory", directory))
@@ -89,6 +104,34 @@ final class UpgradeIT {
                 .containsExactlyInAnyOrderElementsOf(expectedDirections);
     }
 
+    /** Reserves 70% of some links, so that the operator must choose. Returns the output of the upgrade. */
+    private static String upgradeFullLinks(BulkheadClient client, Path directory) throws IOException {
+        FlowSpec wide = client.getFlow("bulk", Duration.ZERO).spec().toBuilder()
+                .setBandwidthKbps(700_000)
+                .build();
+        installCopy(client, wide, 6_002);
+        Flow installed = client.getFlow("copy-6002", Duration.ZERO);
+        waitUntil("the links have alarms", () -> listAlarms(client).contains("run 'bulkhead upgrade'"));
+
+        TestDeployment.Result unchosen = TestDeployment.tryCommand("upgrade", "--directory", directory);
+        assertThat(unchosen.exitCode()).isOne();
+        assertThat(unchosen.output())
+                .containsPattern(
+                        "link \\S+: 70\\d\\S* Mbit/s reserved; its limit would fall from 1000 to 600, so it would admit no flow")
+                .contains("nothing was changed");
+        String output = runCommand("upgrade", "--directory", directory, "--reservable-percent", 60);
+
+        waitUntil("the alarms name the limit", () -> listAlarms(client).contains("above its reservable 600000 kbit/s"));
+        assertThat(client.getFlow("copy-6002", Duration.ZERO).paths()).isEqualTo(installed.paths());
+        client.deleteFlow("copy-6002");
+        waitUntil("the alarms end", () -> !listAlarms(client).contains("overcommitted"));
+        return output;
+    }
+
+    private static String listAlarms(BulkheadClient client) throws IOException {
+        return client.getJson("/v1/alarms", Map.of()).toString();
+    }
+
     private static void restoreBackups(PreviousRelease release, TestDeployment servers) throws IOException {
         for (String group : List.of("parent", "west", "carrier", "east")) {
             List<String> replicas = ProcessNames.getReplicaNames(group);
@@ -109,9 +152,33 @@ final class UpgradeIT {
                 () -> client.getFlow(copy.getId(), Duration.ZERO).state() == FlowState.INSTALLED);
     }
 
+    private static void assertTransitNeedsContracts(BulkheadClient client, FlowSpec original) throws IOException {
+        client.putFlow(original.toBuilder().setId("early").setPort(6_000).build());
+        waitUntil(
+                "the flow is refused",
+                () -> client.getFlow("early", Duration.ZERO).state() == FlowState.REFUSED);
+        assertThat(client.getJson("/v1/alarms", Map.of()).findValuesAsText("kind"))
+                .contains("contract_missing");
+    }
+
+    private static void assertSameRecords(BulkheadClient client, PreviousRelease release, boolean isRestored)
+            throws IOException {
+        JsonNode expected = new JsonMapper()
+                .readTree(release.directory().resolve("audit.json").toFile());
+        List<Long> sequences = client.getJson("/v1/audit", Map.of()).findValues("sequence").stream()
+                .map(JsonNode::asLong)
+                .toList();
+        assertThat(expected.findValues("sequence"))
+                .isNotEmpty()
+                .allMatch(sequence -> sequences.contains(sequence.asLong()));
+        assertThat(client.getJson("/v1/tokens", Map.of()).findValuesAsText("state"))
+                .as("the states of admin, kept and leaked")
+                .containsExactly("active", isRestored ? "suspended" : "active", "revoked");
+    }
+
     private static void assertSameFlows(BulkheadClient client, PreviousRelease release) throws IOException {
-        for (JsonNode expected :
-                new JsonMapper().readTree(release.getListingFile().toFile())) {
+        JsonNode listing = new JsonMapper().readTree(release.getListingFile().toFile());
+        for (JsonNode expected : release.isOldest() ? listing : listing.required("flows")) {
             String path = "/v1/flows/" + expected.path("id").asText();
             for (String field : List.of("revision", "spec", "state", "forwarding", "paths")) {
                 waitUntil(

@@ -2,11 +2,13 @@ package io.bulkhead.simulator;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.ChainFixture.MS;
+import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.adversary.Behavior;
 import io.bulkhead.adversary.Lie;
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
@@ -23,21 +25,35 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Cuts after which a flow is not rerouted, or rightly refused, within 2 s. A failed set-up throws no AssertionError. */
 class RerouteBoundTest {
     private static final long BOUND_MS = 2_000;
+    private static final long PARENT_OUTAGE_MS = 3_000;
     private static final Map<String, String> REGION =
             Map.of("h", "middle", "x", "middle", "k", "middle", "c", "middle");
 
-    /** Only the parent finds a new path across domains. */
+    /** Only the parent finds a new path across domains, and it tolerates the loss of one replica. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void flowIsReroutedWhileParentIsDown() {
-        ChainFixture fixture = new ChainFixture("200 a b e", "400 a c e");
-        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
-        checkState(fixture.isRoutedThrough(flow, "b"));
-        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 3_000 * MS, true);
+    void whileParentIsDownOnlyAStandbyTakesOverAndItsReturnReroutesInTime() {
+        ChainFixture fixture = new ChainFixture("200 a b e", "400 a c e", "900 a d e");
+        FlowSpec single = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        FlowSpec diverse = fixture.putFlow(
+                fixture.createFlow("a", "e")
+                        .setSource(getEndpointId("a", 1))
+                        .setDestination(getEndpointId("e", 0))
+                        .addDiversity(Diversity.LINK),
+                1_000);
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("b"), 1_000);
+        assertThat(fixture.isRoutedThrough(single, "b") && fixture.isRoutedThrough(diverse, "b"))
+                .isTrue();
 
+        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, PARENT_OUTAGE_MS * MS, true);
         fixture.cutLink("a-b");
 
-        assertRerouted(fixture.measureMsUntil(() -> fixture.isForwarding(flow)));
+        long switchoverMs = fixture.measureMsUntil(() -> fixture.isForwarding(diverse));
+        assertRerouted(switchoverMs);
+        fixture.runForMs(PARENT_OUTAGE_MS - switchoverMs);
+        assertThat(fixture.isForwarding(diverse) && fixture.isForwarding(bystander))
+                .isTrue();
+        assertThat(fixture.isForwarding(single)).isFalse();
+        assertRerouted(fixture.measureMsUntil(() -> fixture.isForwarding(single)));
     }
 
     @Test

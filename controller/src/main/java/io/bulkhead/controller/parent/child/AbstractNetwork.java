@@ -4,7 +4,6 @@ import io.bulkhead.allocation.DomainCosts;
 import io.bulkhead.allocation.OutsideCosts;
 import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.controller.parent.state.Timing;
-import io.bulkhead.model.network.Contracts;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.PortStatus;
@@ -13,15 +12,11 @@ import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.InvalidClaimException;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What the children say of their ports and costs, cross-checked, and the view of it that searches use. */
 public final class AbstractNetwork {
-    private static final Logger LOG = LoggerFactory.getLogger(AbstractNetwork.class);
 
     /** Each applied change discards the searches' caches, so each domain gets only a share of them. */
     private static final int CHANGE_BURST_COUNT = 32;
@@ -91,12 +86,6 @@ public final class AbstractNetwork {
         this.children = children;
         this.trust = trust;
         this.changes = changes;
-        List<String> uncoveredChildren = Contracts.listUncoveredChildren(topology.getInventory());
-        if (!uncoveredChildren.isEmpty()) {
-            LOG.warn(
-                    "{} have ports without a contract, so their false costs could attract flows; run 'bulkhead network apply'",
-                    uncoveredChildren);
-        }
         claims = new Claims[topology.getDomainCount()];
         Arrays.setAll(claims, domain -> new Claims(nowNs));
         costs = new DomainCosts[claims.length];
@@ -278,7 +267,8 @@ public final class AbstractNetwork {
         pending.hasPortChanges = false;
         if (pending.advertisement != null) {
             try {
-                costs[child.number] = DomainCosts.parse(topology, child.number, pending.advertisement);
+                costs[child.number] = DomainCosts.parse(topology, child.number, pending.advertisement)
+                        .restrictTransit(topology.getContract(child.number));
                 changes.onCostsChanged(child.number);
             } catch (InvalidClaimException e) {
                 // The last valid costs stay, for the flows that begin or end in the domain.

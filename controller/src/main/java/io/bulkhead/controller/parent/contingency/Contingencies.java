@@ -136,7 +136,9 @@ public final class Contingencies {
         try {
             if (report.hasCosts() && child.planScanLimit.tryAcquire(nowNs)) {
                 plan.overlay.setCosts(
-                        child.number, DomainCosts.parse(parent.topology(), child.number, report.getCosts()));
+                        child.number,
+                        DomainCosts.parse(parent.topology(), child.number, report.getCosts())
+                                .restrictTransit(parent.topology().getContract(child.number)));
             }
         } catch (InvalidClaimException e) {
             parent.trust().quarantine(child.number, e.getKind(), e.getDetail());

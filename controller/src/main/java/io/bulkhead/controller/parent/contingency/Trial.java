@@ -52,7 +52,10 @@ final class Trial {
             boolean mayHavePart = risk.hasSharedSrlg() || (risk.hasInteriorId() && risk.getDomain() == domain);
             incompleteDomains.set(domain, mayHavePart && report.getIsIncomplete());
             if (report.hasCosts() && plan.overlay.hasAnswered(domain)) {
-                plan.overlay.setCosts(domain, DomainCosts.parse(parent.topology(), domain, report.getCosts()));
+                plan.overlay.setCosts(
+                        domain,
+                        DomainCosts.parse(parent.topology(), domain, report.getCosts())
+                                .restrictTransit(parent.topology().getContract(domain)));
             }
         }
     }
