@@ -1,4 +1,6 @@
-# An export can miss a flow that is renamed meanwhile (open)
+# An export can miss a flow that is renamed meanwhile
+
+This describes release 0.4.0. [Credentials and copies](credentials-and-copies.md) has the later fix.
 
 **Found by** a model-made tester, as a lead. It was reproduced only against scripted responses.
 

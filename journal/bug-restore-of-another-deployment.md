@@ -1,4 +1,6 @@
-# `restore` accepts a backup of another deployment (open)
+# `restore` accepts a backup of another deployment
+
+This describes release 0.4.0. [Credentials and copies](credentials-and-copies.md) has the later fix.
 
 **Found by** a model-made tester, as a lead.
 

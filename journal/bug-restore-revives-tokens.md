@@ -1,5 +1,7 @@
 # A restore revived revoked tokens
 
+This describes release 0.4.0. [Credentials and copies](credentials-and-copies.md) has the later fix.
+
 **Found by** a model-made review (all gateways' directories lost), and a model-made tester (a gateway that was down during the revocation).
 
 **How it showed.** After a restore of the parent, a token that was revoked after the backup changed flows through a gateway that had no record of the revocation.

@@ -1,5 +1,7 @@
 # A resumed copy omits flows after the parent returns with old disks
 
+This describes release 0.4.0. [Credentials and copies](credentials-and-copies.md) has the later fix.
+
 **Open.** **Found by** a model-made tester, on real processes. [Making the event ID an integer again](bug-event-id-not-an-integer.md) brought it back.
 
 **How it showed.** The parent's disks were copied, and 20 of 100 flows were then modified. A client's copy of all flows was interrupted after 40 events, and the parent started from the copied disks.

@@ -1,4 +1,6 @@
-# A retried undrain of a removed element gets 404 (open)
+# A retried undrain of a removed element gets 404
+
+This describes release 0.4.0. [Credentials and copies](credentials-and-copies.md) has the later fix.
 
 **Found by** a model-made tester, as a lead.
 

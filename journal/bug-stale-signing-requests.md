@@ -1,5 +1,7 @@
 # A carrier's rotation of one key got its other certificates revoked
 
+This describes release 0.4.0. [Credentials and copies](credentials-and-copies.md) has the later fix.
+
 **Found by** a model tester, on real processes.
 
 **Symptom.** A carrier rotated one key, and the utility signed `requests/*.csr`. `certificate install` failed, and `revoke-superseded` then revoked the

@@ -1,4 +1,4 @@
-# A group waits if the peer that recorded a stop crashes (open)
+# A group waits if the peer that recorded a stop crashes (a limit)
 
 - **Found by** a model-made tester.
 - **Symptom:** follower R stops with SIGTERM, and B records that. B crashes, R starts, and R and A elect no leader until B returns or recovery is forced.
@@ -7,4 +7,4 @@
   B crashes, and R starts from a copy of its disk as of the stop. R's disk and all that A has received are the same in both histories, so a rule that resumes
   in the first loses an acknowledged write in the second, with only one old disk.
 - **Rejected:** a lease that B must outwait before it vouches. A would have to know that B died within it, and a reset connection does not prove that.
-- **Tests:** `OrderlyRestartTest.groupResumesAfterThePeerThatRecordedAStopHasCrashed` is expected to fail. `peerThatMissedAWholeRunDoesNotVouchForAnOldDisk` is the second history.
+- **Tests:** `OrderlyRestartTest.groupWaitsForThePeerThatRecordedAStopUntilItReturnsOrRecoveryIsForced`.

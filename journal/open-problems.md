@@ -58,9 +58,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - Five seeds with lost disks ended with an overbooked link or an excess reservation, and no longer replay. [One cause](bug-overbooked-link-after-recovery.md) of that symptom is fixed. In another seed, a flow that delivered nothing
   stayed for 30 s on a region's child with `session_flap`.
 - If every group returns with old disks while the later flows' [switches are disconnected](bug-old-disks-behind-disconnected-switches.md), a failover of the top group loses the flows of regions. With empty disks, so can a new flow at the same port.
-- A [copy that resumes with its ID alone](bug-resumed-copy-omits-flows.md) can miss flows after the parent returns with old disks.
 - A switch that is disconnected during a restore can have [its route failed](bug-restore-fails-route-of-late-switch.md) by a new flow, or [block its domain](bug-restore-then-power-loss.md) after a power loss.
-- A drain in an absent region [gets 429](bug-region-drain-gets-429.md).
 
 ## Lost packets
 
@@ -99,12 +97,8 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 - Loss inside a domain is found slowly: about 1 minute at 10%, and 10 minutes at 1%.
 - The API has no conditional release, so the [console](bug-console.md) can clear evidence that arrives during its request.
-- A group waits if [the peer that recorded a stop](bug-stop-record-lost.md) crashes, and a lying parent replica can [keep a restarted one from recovering](bug-liar-blocks-recovery.md).
-- Losing the directories of the parent, of every gateway and of every child [revives the tokens](bug-restore-revives-tokens.md) that were revoked after the backup. If those are only absent, such a token works until one returns.
-- `certificate sign` [signs an old request again](bug-stale-signing-requests.md).
 - A region's lost disks can [raise a quarantine's alarm again](bug-quarantine-alarm-after-lost-disks.md), if it is from 0.3.0 or was requested twice.
-- `restore` accepts [another deployment's backup](bug-restore-of-another-deployment.md), a large export can [miss a renamed flow](bug-export-misses-renamed-flow.md),
-  a [retried undrain](bug-retried-undrain-gets-404.md) can get 404, and a [very slow switch](bug-slow-switch-is-silent.md) counts as silent.
+- A [very slow switch](bug-slow-switch-is-silent.md) counts as silent.
 - A refusal's [reason can stay `no_path`](bug-stale-no-path-reason.md) after a region's failover. A domain's failover in a region [briefly gives that reason](bug-failover-refuses-with-no-path.md).
 - An overloaded parent [is slow](bug-overloaded-parent-stalls.md), and a listing can fail meanwhile.
 - An overloaded network [never settled](../docs/scaling.md) in release 0.2.0. Those runs were not repeated.
