@@ -29,7 +29,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain x lies in the messages about capacity. Each test checks that the lie was sent, and whom it could harm. */
 class FalseCapacityTest {
@@ -139,7 +138,6 @@ class FalseCapacityTest {
 
     /** The liar keeps its own urgent flows unresolved, claims to have no room for them, and then installs nothing. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void falseLackOfRoomAndAFalseAcknowledgementShareOneDeadline() {
         ChainFixture fixture = new ChainFixture("100 a e", "200 a x e", "400 a b e");
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 500);

@@ -84,7 +84,6 @@ class RerouteBoundTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowToPausedDomainIsReroutedOrRefused() {
         ChainFixture fixture = new ChainFixture("200 a b e", "400 a c e");
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);

@@ -27,6 +27,11 @@ final class ActiveUpdates {
     }
 
     List<Update> findUpdates(Predicate<Update> predicate) {
+        return filterUpdates(updates, predicate);
+    }
+
+    /** Returns those that have not ended, and satisfy {@code predicate}. */
+    static List<Update> filterUpdates(List<Update> updates, Predicate<Update> predicate) {
         return updates.stream()
                 .filter(update -> !update.getPhase().isFinal() && predicate.test(update))
                 .toList();

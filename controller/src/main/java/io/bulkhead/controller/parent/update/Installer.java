@@ -207,8 +207,9 @@ final class Installer implements RouteVerifier.Listener<Update> {
      * Gives an untried route only half a deadline for its probe, if other domains have cost the flow that much already. Its
      * domains become last resorts for the flow, so a route that was only slow can get the whole time later.
      */
-    void interruptLateVerifications(long nowNs) {
-        for (Update update : updates.findUpdates(candidate -> isWaiting(candidate) && hasShortTimeout(candidate))) {
+    void interruptLateVerifications(List<Update> delayed, long nowNs) {
+        for (Update update :
+                ActiveUpdates.filterUpdates(delayed, candidate -> isWaiting(candidate) && hasShortTimeout(candidate))) {
             for (Path path : update.newPaths) {
                 Route route = path.route;
                 int penalty = route == null || isProven(route, update)

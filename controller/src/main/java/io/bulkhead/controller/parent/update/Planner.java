@@ -251,7 +251,7 @@ final class Planner implements Allocator.Listener<FlowDemand> {
         Update update = demand.getUpdate();
         int maxPenalty =
                 FailureHistory.DEADLINE_PENALTY - FailureHistory.LAST_RESORT_PENALTY - update.getPenalty(domain);
-        update.addPenalty(domain, Math.min(updates.computePenalty(waitNs), maxPenalty));
+        update.addPenalty(domain, Math.min(updates.convertToPenalty(waitNs), maxPenalty));
     }
 
     @Override

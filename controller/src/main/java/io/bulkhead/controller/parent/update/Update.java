@@ -100,6 +100,7 @@ final class Update {
 
     List<Path> newPaths = List.of();
 
+    private final FlowTask task;
     private Phase phase = Phase.RESERVING;
 
     /** The wait for the hops, while it is {@link Phase#PREPARING}. */
@@ -113,7 +114,7 @@ final class Update {
     Update(EngineContext context, FlowDemand demand, long nowNs) {
         this.demand = demand;
         flow = demand.flow;
-        FlowTask task = FlowTask.of(flow);
+        task = FlowTask.of(flow);
         generation = task.generation;
         spec = flow.getSpec();
         revision = flow.getRevision();
@@ -128,6 +129,11 @@ final class Update {
         if (penalty > 0) {
             penalties.put(domain, getPenalty(domain) + penalty);
         }
+    }
+
+    /** Returns whether a domain has been charged in this update, or in an earlier one of the flow. */
+    boolean hasPenalties() {
+        return task.history != null || !penalties.isEmpty();
     }
 
     int getPenalty(int domain) {

@@ -187,9 +187,10 @@ public final class UpdateEngine {
     }
 
     public void checkTimeouts(long nowNs) {
-        timeouts.expireUpdates(nowNs);
+        List<Update> delayed = timeouts.findDelayedUpdates(nowNs);
+        timeouts.expireUpdates(delayed, nowNs);
         installer.verifier.repeatProbes(nowNs);
-        installer.interruptLateVerifications(nowNs);
+        installer.interruptLateVerifications(delayed, nowNs);
         plannedCommits.activatedRoutes.verifier.repeatProbes(nowNs);
         failures.publishSlowRepairs(nowNs);
         failureReports.scanDeferredLinks(nowNs);

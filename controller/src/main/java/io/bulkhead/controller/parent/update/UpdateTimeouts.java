@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.allocation.Negotiation;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.model.FlowState;
+import java.util.List;
 
 /** Charges the time of an update to its domains, and ends it when one has used up its deadline. */
 final class UpdateTimeouts {
@@ -33,10 +34,18 @@ final class UpdateTimeouts {
         update.addPenalty(lastDomain, updates.computePenalty(context.parent.getTimeNs() - update.getRoundStartNs()));
     }
 
-    /** Ends the updates that have waited too long for a domain. */
-    void expireUpdates(long nowNs) {
+    /** Returns, in one pass over all, the few updates that a timeout could end. */
+    List<Update> findDelayedUpdates(long nowNs) {
+        long deadlineNs = context.settings.deadlineNs();
+        boolean hasActivationDelay =
+                children.getAll().stream().anyMatch(child -> child.getActivationDelayNs(nowNs - 2 * deadlineNs) > 0);
+        long maxRoundStartNs = hasActivationDelay ? nowNs : nowNs - deadlineNs;
+        return updates.findUpdates(update -> update.hasPenalties() || update.getRoundStartNs() <= maxRoundStartNs);
+    }
 
-        for (Update update : updates.findUpdates(candidate -> findLateDomain(candidate, nowNs) >= 0)) {
+    /** Ends those of {@code delayed} that have waited too long for a domain. */
+    void expireUpdates(List<Update> delayed, long nowNs) {
+        for (Update update : ActiveUpdates.filterUpdates(delayed, candidate -> findLateDomain(candidate, nowNs) >= 0)) {
             int domain = findLateDomain(update, nowNs);
             if (getRoundWaitNs(update) > context.settings.deadlineNs()) {
                 context.parent.trust().markSlow(domain, nowNs);
@@ -52,9 +61,10 @@ final class UpdateTimeouts {
                 context.schedule.invalidateFlow(update.flow);
             }
         }
-        updates.findUpdates(update -> repeatsFaultyDomain(update, nowNs))
+        ActiveUpdates.filterUpdates(delayed, this::isOverdue).forEach(this::publishSilentEndDomain);
+        ActiveUpdates.filterUpdates(delayed, update -> repeatsFaultyDomain(update, nowNs))
                 .forEach(update -> context.schedule.invalidateFlow(update.flow));
-        for (Update update : updates.findUpdates(candidate -> hasUsedUpDeadline(candidate, nowNs))) {
+        for (Update update : ActiveUpdates.filterUpdates(delayed, candidate -> hasUsedUpDeadline(candidate, nowNs))) {
             int domain = update.avoidance.findUnavoidableCulprit();
             refusals.publishUnavailable(update.flow, children.getChild(domain), "completes no update in time");
             FailureHistory.recordTimeout(
@@ -62,6 +72,18 @@ final class UpdateTimeouts {
             updates.restartUpdate(update, nowNs);
             // Without a pause, since a diverse flow can now get a single path.
             context.schedule.invalidateFlow(update.flow);
+        }
+    }
+
+    private boolean isOverdue(Update update) {
+        return getRoundWaitNs(update) > context.settings.deadlineNs() * 3 / 2;
+    }
+
+    /** The client is told within two deadlines, and the update goes on waiting for the domain. */
+    private void publishSilentEndDomain(Update update) {
+        int domain = update.findOutstandingDomain(update.flow::hasEndpointIn);
+        if (domain >= 0) {
+            refusals.publishUnavailable(update.flow, children.getChild(domain), "does not answer in time");
         }
     }
 
