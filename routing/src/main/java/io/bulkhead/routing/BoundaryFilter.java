@@ -152,15 +152,26 @@ public final class BoundaryFilter {
 
     private boolean hasUnknownElement(LegAnswer answer) {
         for (HeldLeg leg : answer.getLegsList()) {
-            if (!sharedSrlgs.containsAll(leg.getSharedSrlgsList())) {
+            for (int index = 0; index < leg.getSharedSrlgsCount(); index++) {
+                if (!sharedSrlgs.contains(leg.getSharedSrlgs(index))) {
+                    return true;
+                }
+            }
+        }
+        CostCorrection correction = answer.getCorrection();
+        for (int index = 0; index < correction.getTerminalsCount(); index++) {
+            if (!isKnownTerminal(correction.getTerminals(index))) {
                 return true;
             }
         }
-        return answer.hasCorrection()
-                && !(answer.getCorrection().getTerminalsList().stream().allMatch(this::isKnownTerminal)
-                        && answer.getCorrection().getAlternativesList().stream()
-                                .flatMap(alternative -> alternative.getRowsList().stream())
-                                .allMatch(row -> isKnownTerminal(row.getTerminal())));
+        for (CostAlternative alternative : correction.getAlternativesList()) {
+            for (CostRow row : alternative.getRowsList()) {
+                if (!isKnownTerminal(row.getTerminal())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private LegAnswer filterAnswer(LegAnswer answer) {

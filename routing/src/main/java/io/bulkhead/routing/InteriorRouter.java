@@ -94,12 +94,11 @@ public final class InteriorRouter {
                 findLeg);
     }
 
-    /** Returns the legs that {@code row} would get if each directed link had {@code extraKbps} more, and no correction. */
-    public LegOffer findLegs(ReserveRow row, Credits credits, long[] extraKbps, LongFunction<@Nullable Leg> findLeg) {
+    /** Runs {@code search}, on any router with this ledger, as if each directed link had {@code extraKbps} more. */
+    public <T> T searchWithExtra(long[] extraKbps, Supplier<T> search) {
         ledger.addResiduals(extraKbps, 1);
         try {
-            return finder.runWithCredits(
-                    createLoad(row, credits), () -> requestSolver.solveRequest(row, false, findLeg));
+            return search.get();
         } finally {
             ledger.addResiduals(extraKbps, -1);
         }
@@ -116,7 +115,7 @@ public final class InteriorRouter {
     /** Finds the legs of a request. The caller first releases the flow's previous hold. */
     public LegOffer answerRequest(ReserveRow reserve, Credits credits, LongFunction<@Nullable Leg> findLeg) {
         InteriorCondition.Load load = createLoad(reserve, credits);
-        LegOffer offer = finder.runWithCredits(load, () -> requestSolver.solveRequest(reserve, true, findLeg));
+        LegOffer offer = finder.runWithCredits(load, () -> requestSolver.solveRequest(reserve, findLeg));
         if (offer.answer().getCorrection().getCapacityLimited()) {
             shortages.correctionCount++;
             finder.watchFullLinks(shortages);

@@ -40,7 +40,7 @@ final class RequestSolver {
         legCache = new LegCache(graph);
     }
 
-    LegOffer solveRequest(ReserveRow row, boolean needsCorrection, LongFunction<@Nullable Leg> findLeg) {
+    LegOffer solveRequest(ReserveRow row, LongFunction<@Nullable Leg> findLeg) {
         LegRequest request = row.getShape();
         correctionRows.clear();
         if (!isWellFormed(request)) {
@@ -73,10 +73,7 @@ final class RequestSolver {
             sides.add(createSide(row, side, request.getSides(side), fixedRisks));
         }
         LegSearch search = runSearch(sides);
-        return createOffer(
-                request,
-                search,
-                search.isWithinTargets() || !needsCorrection ? null : buildCorrection(row, search, fixedRisks));
+        return createOffer(request, search, search.isWithinTargets() ? null : buildCorrection(row, search, fixedRisks));
     }
 
     /** Returns the rows of the latest correction, if its request needed conditions. */

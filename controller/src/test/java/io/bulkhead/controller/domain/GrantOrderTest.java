@@ -112,6 +112,19 @@ class GrantOrderTest {
                 .containsExactly(List.of(1L), List.of(1L), List.of());
     }
 
+    /** The first branch has a more urgent hold, and the second, which exceeds the request's limit, a less urgent one. */
+    @Test
+    void correctionCountsLessUrgentHoldsAsFree() {
+        sendBatch(
+                createFirstBranchReserve(2, 0, CAPACITY_KBPS), createReserve(3, 9, CAPACITY_KBPS, 2 * FIRST_BRANCH_US));
+
+        sendBatch(createFirstBranchReserve(4, 1, CAPACITY_KBPS));
+
+        assertThat(getAnswer(4).getDisplacedFlowKeysList()).isEmpty();
+        assertThat(getAnswer(4).getCorrection().getAlternatives(0).getRows(0).getLatenciesUsList())
+                .containsExactly(0, 2 * FIRST_BRANCH_US, 2 * FIRST_BRANCH_US);
+    }
+
     @Test
     void freeDetourPrecedesADisplacement() {
         sendBatch(createFirstBranchReserve(1, 9, CAPACITY_KBPS));

@@ -93,8 +93,12 @@ public final class BatchGranter {
         if (extraKbps == null) {
             return rejection;
         }
+        LegOffer offer = context.holds.findOfferWithExtra(row, flow, reverse, extraKbps);
+        if (offer.legs().isEmpty()) {
+            // Its bounds leave the parent the other ports at which a displacement would help.
+            return offer.answer();
+        }
         Credits credits = context.holds.findCredits(row, flow, reverse);
-        LegOffer offer = context.holds.findLegs(row, credits, extraKbps);
         long releaseCount = context.interior.getReleaseCount();
         Set<Hold> victims = new LinkedHashSet<>();
         findVictims(batch, row, offer.legs(), credits.forward(), victims);

@@ -10,7 +10,7 @@ public final class CutReporter {
     private static final long SEARCH_INTERVAL_NS = 2_000_000_000;
 
     /** After a correction for lack of capacity, which a cut might have spared the parent. */
-    private static final long SHORTAGE_SEARCH_INTERVAL_NS = 50_000_000;
+    private static final long SHORTAGE_SEARCH_INTERVAL_NS = 250_000_000;
 
     private final Interior interior;
     private final InteriorCuts cuts;

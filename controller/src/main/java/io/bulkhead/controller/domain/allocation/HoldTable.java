@@ -58,12 +58,7 @@ public final class HoldTable {
         requestCount++;
         LegOffer offer = interior.portLoads.checkRequest(interior.graph, reserve.getShape(), reserve.bandwidthKbps());
         if (offer == null) {
-            offer = admission.admitOffer(
-                    reserve,
-                    flow,
-                    reverse,
-                    () -> pinnedLegs.searchLegs(
-                            reserve.template().getPinnedLegIdsList(), () -> findOffer(reserve, flow, reverse)));
+            offer = admission.admitOffer(reserve, flow, reverse, () -> findPinnedOffer(reserve, flow, reverse));
         }
         if (offer.legs().isEmpty()) {
             rejectionCount++;
@@ -181,14 +176,14 @@ public final class HoldTable {
                 legFinder);
     }
 
-    /** Returns the legs that {@code reserve} would get if each directed link had {@code extraKbps} more. */
-    LegOffer findLegs(ReserveRow reserve, Credits credits, long[] extraKbps) {
-        return pinnedLegs.searchLegs(
-                reserve.template().getPinnedLegIdsList(),
-                () -> interior.runSearch(
-                        router -> router.findLegs(reserve, credits, extraKbps, legFinder),
-                        offer -> !offer.legs().isEmpty(),
-                        reserve.template()));
+    /** Returns the offer that {@code reserve} would get if each directed link had {@code extraKbps} more. It holds nothing. */
+    LegOffer findOfferWithExtra(
+            ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse, long[] extraKbps) {
+        return interior.router.searchWithExtra(extraKbps, () -> findPinnedOffer(reserve, flow, reverse));
+    }
+
+    private LegOffer findPinnedOffer(ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
+        return pinnedLegs.searchLegs(reserve.template().getPinnedLegIdsList(), () -> findOffer(reserve, flow, reverse));
     }
 
     private static boolean isComplete(LegOffer offer) {
