@@ -3,12 +3,14 @@ package io.bulkhead.simulator;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.Settings;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -105,6 +107,24 @@ class OverloadTest {
 
         assertPathsStay(fixture, flows, 20_000);
         assertRecovered(fixture, flows);
+    }
+
+    @Test
+    void lateProbesShutNoRouteOfAnActivatedPlan() {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST.withSettings(Settings.DEFAULTS.withPlans(3, 1)), "100 a x e", "200 a b c e");
+        FlowSpec flow = fixture.startFlow("a", "e");
+        fixture.runForMs(20_000);
+
+        fixture.fabric.setExtraLatency(fixture.getWire("b-c"), 2_500 * MS);
+        fixture.cutLink("a-x");
+        fixture.runForMs(200);
+        assertThat(fixture.getParentMetric("bulkhead_plan_activations_total")).isOne();
+        assertPathsStay(fixture, List.of(flow), 2_300);
+        fixture.fabric.setExtraLatency(fixture.getWire("b-c"), 0);
+
+        assertPathsStay(fixture, List.of(flow), 20_000);
+        assertRecovered(fixture, List.of(flow));
     }
 
     @ParameterizedTest

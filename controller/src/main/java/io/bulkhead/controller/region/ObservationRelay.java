@@ -153,9 +153,7 @@ final class ObservationRelay {
         if (parentRound == null) {
             return;
         }
-        if (counters.getHasSaturatedLink() && counters.getRound() == pingRound) {
-            report.addSaturatedLink(parentRound);
-        }
+
         if (counters.getAreSwitchesResponsive()
                 && counters.getRound() == pingRound
                 && pingedChildren.get(child.number)) {

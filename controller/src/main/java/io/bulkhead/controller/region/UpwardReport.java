@@ -115,11 +115,6 @@ final class UpwardReport {
         counters.getOrAddGroup(round, round).setAreSwitchesResponsive(true);
     }
 
-    void addSaturatedLink(long round) {
-        editAwaited();
-        counters.getOrAddGroup(round, round).setHasSaturatedLink(true);
-    }
-
     /** Returns the report and starts the next. */
     Report.Builder takeReport() {
         Report.Builder taken = report.addAllFailedRoutes(failedRoutes)

@@ -82,10 +82,6 @@ public final class ReportBuffer {
         getOrAddCounters(round, round).setAreSwitchesResponsive(true);
     }
 
-    public void addSaturatedLink(long round) {
-        getOrAddCounters(round, round).setHasSaturatedLink(true);
-    }
-
     private RouteCounters.Builder getOrAddCounters(long round, long asOfRound) {
         hasUrgentCounters |= round == urgentRound;
         return counters.getOrAddGroup(round, asOfRound);

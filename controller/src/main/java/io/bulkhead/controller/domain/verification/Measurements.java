@@ -84,13 +84,9 @@ public final class Measurements {
         BitSet busySwitches = new BitSet();
         for (int index = 0; index < context.interior.graph.getSwitchCount(); index++) {
             int switchNumber = index;
-            context.dataPlane.readPortCounters(switchNumber, readings -> {
-                PortUtilization.Level level = utilization.addReadings(switchNumber, readings);
-                busySwitches.set(switchNumber, level != PortUtilization.Level.LOW);
-                if (level == PortUtilization.Level.SATURATED) {
-                    context.reports.addSaturatedLink(round);
-                }
-            });
+            context.dataPlane.readPortCounters(
+                    switchNumber,
+                    readings -> busySwitches.set(switchNumber, utilization.addReadings(switchNumber, readings)));
             boolean isPinged = context.dataPlane.pingSwitch(switchNumber, () -> {
                 awaitedSwitches.clear(switchNumber);
                 if (awaitedSwitches.isEmpty() && busySwitches.isEmpty()) {

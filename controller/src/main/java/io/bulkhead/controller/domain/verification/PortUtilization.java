@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain.verification;
 
-import com.google.common.collect.Comparators;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
@@ -16,19 +15,9 @@ import org.jspecify.annotations.Nullable;
  * waits. So if it was idle at some time between two readings, all frames from before the first have left it.
  */
 final class PortUtilization {
-    /** In ascending order. */
-    enum Level {
-        /** The link was idle at some time. */
-        LOW,
-        BUSY,
-        /** Strict priority may not serve the link's lower queues at all. */
-        SATURATED
-    }
 
     /** Far enough below 1 for frames that a counter lacks, and for a shaper that is slower than the link's capacity. */
     private static final double MIN_BUSY_UTILIZATION = 0.6;
-
-    private static final double MIN_SATURATED_UTILIZATION = 0.85;
 
     /** The preamble, the frame check sequence and the interframe gap, which a link may also have to transmit. */
     private static final int FRAME_OVERHEAD_BYTES = 24;
@@ -43,7 +32,7 @@ final class PortUtilization {
         @Nullable
         PortCounters reference;
 
-        Level level = Level.LOW;
+        boolean isBusy;
 
         void addReading(PortCounters reading) {
             if (reference == null || reading.ageNs() < reference.ageNs()) {
@@ -53,7 +42,7 @@ final class PortUtilization {
                         - reference.sentByteCount()
                         + FRAME_OVERHEAD_BYTES * (reading.sentCount() - reference.sentCount());
                 double rateKbps = byteCount * 8e6 / (reading.ageNs() - reference.ageNs());
-                level = classifyUtilization(capacityKbps > 0 ? rateKbps / capacityKbps : 0);
+                isBusy = capacityKbps > 0 && rateKbps >= MIN_BUSY_UTILIZATION * capacityKbps;
                 reference = reading;
             }
         }
@@ -68,13 +57,6 @@ final class PortUtilization {
             setCapacity(link.getSwitchA(), link.getPortA(), link.getCapacityKbps());
             setCapacity(link.getSwitchB(), link.getPortB(), link.getCapacityKbps());
         }
-    }
-
-    private static Level classifyUtilization(double utilization) {
-        if (utilization >= MIN_SATURATED_UTILIZATION) {
-            return Level.SATURATED;
-        }
-        return utilization >= MIN_BUSY_UTILIZATION ? Level.BUSY : Level.LOW;
     }
 
     private void setCapacity(int switchNumber, int switchPort, long capacityKbps) {
@@ -92,16 +74,16 @@ final class PortUtilization {
         }
     }
 
-    /** Returns the highest level of the switch's links since the previous reading. */
-    Level addReadings(int switchNumber, List<PortCounters> readings) {
-        Level maxLevel = Level.LOW;
+    /** Returns whether one of the switch's links may never have been idle since the previous reading. */
+    boolean addReadings(int switchNumber, List<PortCounters> readings) {
+        boolean isBusy = false;
         for (PortCounters reading : readings) {
             Port port = portsByKey.get(PortMonitor.getKey(switchNumber, reading.port()));
             if (port != null) {
                 port.addReading(reading);
-                maxLevel = Comparators.max(maxLevel, port.level);
+                isBusy |= port.isBusy;
             }
         }
-        return maxLevel;
+        return isBusy;
     }
 }

@@ -293,7 +293,9 @@ public final class RouteMonitor implements RouteTable.Listener {
             }
             if (route.getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT && !route.isReached()) {
                 rounds.requestCounters(route, false);
-                if (route.isVerified() || route.getSilentObserverIndex() > 0) {
+                // A ping costs each switch two messages, so a new route gets none until a domain has witnessed its
+                // probes.
+                if (route.isVerified() || route.getSilentObserverIndex() > 1) {
                     streamSendingDomains(route).forEach(domain -> rounds.requestPing(domain, nowNs));
                 }
             }

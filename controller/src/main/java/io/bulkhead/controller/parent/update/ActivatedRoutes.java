@@ -3,28 +3,27 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Route;
-import io.bulkhead.controller.parent.state.Validity;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.protocol.FlowHealth;
 import java.util.List;
 
 /**
  * Probes the dormant routes that a plan has taken into use. Their last probe is as old as the plan, and a domain may have
  * been compromised since. Flows are on them already, so a route is shut only if its last domain's counter
- * shows that it has never delivered a packet.
+ * shows that it has never delivered a packet, not even after the timeout of its class.
  */
 final class ActivatedRoutes implements RouteVerifier.Listener<Route> {
     private static final FlowHealth UNVERIFIED = FlowHealth.newBuilder()
             .setLevel(FlowHealth.Level.UNKNOWN)
-            .setCause(FlowHealth.Cause.PACKET_LOSS)
+            .setCause(FlowHealth.Cause.PATH_UNVERIFIED)
             .build();
 
     final RouteVerifier<Route> verifier;
     private final EngineContext context;
     private final FailureHandler failures;
-    private final PathValidator validator;
 
-    ActivatedRoutes(EngineContext context, FailureHandler failures, PathValidator validator) {
-        this.validator = validator;
+    ActivatedRoutes(EngineContext context, FailureHandler failures) {
         this.context = context;
         this.failures = failures;
         verifier = new RouteVerifier<>(context.parent, this);
@@ -52,8 +51,9 @@ final class ActivatedRoutes implements RouteVerifier.Listener<Route> {
         }
         boolean hasLiveEnds =
                 isResponsive(route.getSourceDomain(), nowNs) && isResponsive(route.domains[route.links.length], nowNs);
-        // A count from the second half of the wait is later than several probes.
-        if (hasLiveEnds && route.getUnreachedNs() > nowNs - route.getProbeWaitNs(nowNs) / 2) {
+        // The count must be late enough for several probes to have arrived.
+        long maxDelayNs = route.getLatencyNs() + QueueModel.getMaxDelayMs(route.record.getQueueClass()) * Timing.MS;
+        if (hasLiveEnds && route.getUnreachedNs() > nowNs - route.getProbeWaitNs(nowNs) + maxDelayNs) {
             failures.failUnverifiedRoute(route, nowNs);
             return;
         }
@@ -70,9 +70,9 @@ final class ActivatedRoutes implements RouteVerifier.Listener<Route> {
         int toIndex = silentIndex > 0 ? silentIndex : route.links.length;
         failures.chargeDomains(route, fromIndex, toIndex, nowNs);
         failures.impairRoute(route, new Impairment(UNVERIFIED, fromIndex, toIndex));
-        if (silentIndex > 0) {
-            context.parent.routes().closeRoute(route);
-            List.copyOf(route.paths).forEach(path -> validator.invalidatePath(path, Validity.NONCOMPLIANT));
+        // A count from the second half of the wait is later than several probes.
+        if (silentIndex > 0 || route.getUnreachedNs() > nowNs - route.getProbeWaitNs(nowNs) / 2) {
+            failures.invalidateSilentRoute(route, fromIndex, toIndex, nowNs);
         }
     }
 

@@ -21,11 +21,11 @@ public final class PlannedCommits {
     private final FailureHandler failures;
     final ActivatedRoutes activatedRoutes;
 
-    PlannedCommits(EngineContext context, FailureHandler failures, PathValidator validator) {
+    PlannedCommits(EngineContext context, FailureHandler failures) {
         this.context = context;
         this.failures = failures;
         paths = context.paths;
-        activatedRoutes = new ActivatedRoutes(context, failures, validator);
+        activatedRoutes = new ActivatedRoutes(context, failures);
     }
 
     /** Returns a route that is equal to {@code agreed}. A new one is dormant: its hops pass only probes. */

@@ -59,7 +59,7 @@ public final class UpdateEngine {
         failures = new FailureHandler(context, updates, lossListener);
         validator = new PathValidator(context);
         failureReports = new FailureReports(context, failures);
-        plannedCommits = new PlannedCommits(context, failures, validator);
+        plannedCommits = new PlannedCommits(context, failures);
         Refusals refusals = new Refusals(context);
         timeouts = new UpdateTimeouts(context, updates, refusals);
         installer = new Installer(context, updates, committer, failures, timeouts);
