@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Conditions;
@@ -13,7 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A route fails while the parent of its source domain cannot reach that domain. */
 class AbsentSourceTest {
@@ -25,9 +26,54 @@ class AbsentSourceTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void routeForwardsAfterAFlapWhileOnlyItsSourceIsDown() {
         assertThat(forwardsAfterFlap(false)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flowThatOutlastsAFlapLosesNoPacketWhenItsSourceReturns(boolean hasRegions) {
+        ChainFixture fixture = createChain(hasRegions, "100 a b c e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        fixture.cluster.getGroup("a").injectFault(Group.Fault.KILL, 12_000 * MS, true);
+        fixture.runForMs(4_000);
+        fixture.cutLink("c");
+        fixture.runForMs(3_000);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
+
+        fixture.repairLink("c");
+        fixture.runForMs(100);
+        fixture.repeatTask(1, () -> assertThat(fixture.isForwarding(flow)).isTrue());
+        fixture.runForMs(20_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(fixture.getRecord(flow).hasHealth()).isFalse();
+    }
+
+    /** The bystander needs the link c-e, and gets it unless the route of the absent source works again. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void bystanderTakesTheCapacityOfARouteOnlyWhileItIsBroken(boolean hasRegions, boolean isRepaired) {
+        ChainFixture fixture = createChain(hasRegions, "100 a b", "100/150 c e", "100 b c", "200 s c");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        killGroup(fixture, "a");
+        fixture.runForMs(4_000);
+        fixture.cutLink("b");
+        fixture.runForMs(1_000);
+        if (isRepaired) {
+            fixture.repairLink("b");
+        }
+        fixture.runForMs(2_000);
+
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("s", "e"), 1_000);
+        assertThat(fixture.isForwarding(bystander)).isEqualTo(!isRepaired);
+        fixture.repairLink("b");
+        fixture.runForMs(3_000);
+        assertThat(fixture.isForwarding(flow)).isEqualTo(isRepaired);
+    }
+
+    private static ChainFixture createChain(boolean hasRegions, String... chains) {
+        return new ChainFixture(Conditions.FAST, hasRegions ? Map.of("a", "west", "b", "west") : Map.of(), chains);
     }
 
     /** {@code regions} has the regions of the domains a, b, c and e. */

@@ -20,6 +20,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain x harms flows that do not need it. A failed set-up throws no AssertionError. */
@@ -168,9 +170,34 @@ class BystanderTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void failureOfInventedHopInterruptsNoRouteThatTheRegionHasLost() {
         assertThat(measureOutageMsAfterLossOfDisks(true, true)).isZero();
+    }
+
+    /** The liar lists its own flow under the label of a route that starts in h. */
+    @ParameterizedTest
+    @CsvSource({"h, x", "x, h"})
+    void inventedPrefixInterruptsNoRouteThatTheRegionHasLost(String honestId, String liarId) {
+        ChainFixture fixture = createFixture(REGION);
+        FlowSpec own = fixture.putFlow(fixture.createFlow(liarId, liarId.equals("x") ? "f" : "e"), 1_000);
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow(honestId, honestId.equals("x") ? "f" : "e"), 1_000);
+        int ownLabel = fixture.getRouteLabel(own);
+        int label = fixture.getRouteLabel(bystander);
+        fixture.liar.getScript(liarId).helloFilter = message -> {
+            var forged = message.toBuilder();
+            forged.getHelloBuilder().getSurveyBuilder().getFlowsBuilderList().stream()
+                    .flatMap(flow -> flow.getPathsBuilderList().stream())
+                    .filter(path -> path.getRouteLabel() == ownLabel)
+                    .forEach(path -> path.setRouteLabel(label));
+            return forged.build();
+        };
+        fixture.repeatTask(1, () -> assertThat(fixture.isForwarding(bystander)).isTrue());
+
+        fixture.cluster.getGroup("middle").loseDisks(false, 500 * MS);
+        fixture.runForMs(8_000);
+
+        assertThat(fixture.getRouteLabel(bystander)).isEqualTo(label);
+        assertThat(fixture.getRecord(bystander).hasHealth()).isFalse();
     }
 
     private static long measureOutageMsAfterLossOfDisks(boolean inventsHop, boolean reportsFailure) {

@@ -142,7 +142,6 @@ class FalseRefusalTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void regionReusesCapacityOfFailedTransitRouteWhileTopGroupIsDown() {
         checkState(reroutesOntoLinkOfFailedRoute("s", false));
 

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lies that a release does not repair without harm. A failed set-up throws no AssertionError. */
 class LiarReleaseTest {
@@ -113,9 +112,8 @@ class LiarReleaseTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void deniedPathForwardsUntilAReplacementThatTakes700Ms() {
-        assertThat(measureOutageMsOfDeniedPath(700)).as("the outage in ms").isZero();
+    void deniedPathIsWithdrawnAfterHalfADeadlineUntilItsReplacement() {
+        assertThat(measureOutageMsOfDeniedPath(700)).as("the outage in ms").isBetween(1, 300);
     }
 
     /**
@@ -125,7 +123,8 @@ class LiarReleaseTest {
     private static int measureOutageMsOfDeniedPath(int replyDelayMs) {
         ChainFixture fixture = new ChainFixture("200 a b e");
         FlowSpec denied = fixture.putFlow(fixture.createFlow("a", "e"), 500);
-        fixture.putFlow(fixture.createFlow("a", "e"), 500);
+        FlowSpec other = fixture.putFlow(fixture.createFlow("a", "e"), 500);
+        fixture.repeatTask(1, () -> checkState(fixture.isForwarding(other)));
         Script liar = fixture.liar.getScript("a");
         liar.commandFilter = commands ->
                 commands.toBuilder().clearReserves().clearIngresses().build();

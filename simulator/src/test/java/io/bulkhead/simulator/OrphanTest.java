@@ -38,6 +38,8 @@ class OrphanTest {
     private enum Loss {
         TOP_GROUP,
         TOP_GROUP_AND_REGIONS,
+        /** The regions' backups have the later flows. */
+        TOP_GROUP_AND_LATER_REGIONS,
         ALL_GROUPS,
         OLD_DISKS
     }
@@ -49,7 +51,8 @@ class OrphanTest {
 
     static Stream<Arguments> streamLosses() {
         return Lists.<Object>cartesianProduct(List.of(false, true), List.of(Loss.values())).stream()
-                .filter(values -> !values.equals(List.of(false, Loss.TOP_GROUP_AND_REGIONS)))
+                .filter(values ->
+                        values.get(0).equals(true) || !values.get(1).toString().endsWith("REGIONS"))
                 .map(values -> Arguments.of(values.toArray()));
     }
 
@@ -140,6 +143,23 @@ class OrphanTest {
         assertThat(flows)
                 .map(flow -> chain.getRecord(flow).getPaths(0).getBandwidthKbps())
                 .containsExactly(100, 100, 100, 900, 900, 900, 100, 100, 100);
+        assertRecovered();
+    }
+
+    /** Each tier has another revision: none, the first, and the second. */
+    @Test
+    void putTakesOverAFlowThatItsRegionKnowsFromAnEarlierRevision() {
+        start(true, "200 a b c d");
+        saveBackups();
+        List<FlowSpec> flows = putLaterFlows();
+        chain.cluster.getGroup("west").saveBackup();
+        flows.forEach(flow -> chain.putFlow(flow.toBuilder().setBandwidthKbps(900), 500));
+        loseState(Loss.TOP_GROUP_AND_REGIONS);
+
+        flows.forEach(flow -> chain.putFlow(flow.toBuilder().setBandwidthKbps(900), 0));
+        chain.runForMs(8_000);
+
+        assertThat(flows).map(flow -> chain.getRecord(flow).getState()).containsOnly(FlowState.INSTALLED);
         assertRecovered();
     }
 
@@ -375,7 +395,10 @@ class OrphanTest {
 
     private void loseState(Loss loss) {
         for (Group group : chain.cluster.getGroups()) {
-            if (loss == Loss.OLD_DISKS) {
+            if (loss == Loss.TOP_GROUP_AND_LATER_REGIONS && REGIONS.containsValue(group.getId())) {
+                group.saveBackup();
+                group.restoreBackup(SECOND_NS);
+            } else if (loss == Loss.OLD_DISKS) {
                 group.loseDisks(true, SECOND_NS);
             } else if (loss == Loss.ALL_GROUPS
                     || group == getParent()

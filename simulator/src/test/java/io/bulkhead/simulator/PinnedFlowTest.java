@@ -15,6 +15,9 @@ import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.OperationCommand;
+import io.bulkhead.protocol.Reoptimize;
 import io.bulkhead.simulator.OperationsClient.Target;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Group;
@@ -37,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pinned flow returns to its own paths when they are repaired, and never takes any other. */
 class PinnedFlowTest {
@@ -159,18 +161,36 @@ class PinnedFlowTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void flowReturnsToAPathThatWasLostBeforeItsDomainLostItsDisks() {
-        checkState(isLongerPathRegained(false));
+    void flowReturnsToALongerPathOfATransitDomain() {
+        ChainFixture fixture = new ChainFixture("200 a b e", "900 b b");
 
-        assertThat(isLongerPathRegained(true))
-                .as("the flow has its pinned path again")
+        assertThat(fixture.isForwarding(loseAndRepairLongerPath(fixture, false)))
                 .isTrue();
     }
 
-    /** The flow is pinned to the longer of two parallel links in transit domain b. */
-    private static boolean isLongerPathRegained(boolean losesDisks) {
+    /** No store has the links of the path any more, and no switch its entries. */
+    @Test
+    void flowWhosePathWasLostBeforeItsDomainLostItsDisksWaitsForAnOperator() {
         ChainFixture fixture = new ChainFixture("200 a b e", "900 b b");
+        FlowSpec flow = loseAndRepairLongerPath(fixture, true);
+        assertThat(fixture.isForwarding(flow)).isFalse();
+        assertThat(fixture.getRecord(flow).getRefusal().getReason()).isEqualTo(RefusalReason.PINNED);
+
+        fixture.cluster
+                .getOperator()
+                .sendRequest(
+                        GatewayMessage.newBuilder()
+                                .setCommand(OperationCommand.newBuilder()
+                                        .setReoptimize(Reoptimize.newBuilder().addFlowIds(flow.getId()))),
+                        reply -> {});
+        fixture.runForMs(3_000);
+
+        assertThat(fixture.isForwarding(flow)).isTrue();
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
+    /** The flow is pinned to the longer of two parallel links in transit domain b. */
+    private static FlowSpec loseAndRepairLongerPath(ChainFixture fixture, boolean losesDisks) {
         fixture.cutLink("b");
         fixture.runForMs(1_000);
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e").setPinned(true), 1_000);
@@ -186,7 +206,7 @@ class PinnedFlowTest {
 
         fixture.repairLink("b-b");
         fixture.runForMs(30_000);
-        return fixture.isForwarding(flow);
+        return flow;
     }
 
     @ParameterizedTest

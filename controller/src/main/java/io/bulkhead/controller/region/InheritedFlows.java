@@ -182,12 +182,16 @@ final class InheritedFlows implements RouteTable.Listener {
         Flow flow = flows.findByKey(formerKey);
         if (flow == null
                 || flow.isDeleteRequested()
-                || StateRecovery.isUnsurveyed(flow)
+                || (StateRecovery.isUnsurveyed(flow) && !getInherited(flow).needsAssignment)
                 || flows.findByKey(key) != null) {
             return false;
         }
         context.sessionCloser().accept(context.children().getSource(flow), "the key of one of its flows has changed");
+        boolean isUnsurveyed = StateRecovery.isUnsurveyed(flow);
         engine.requests.changeInheritedKey(flow, key, context.environment().getTimeNs());
+        if (isUnsurveyed) {
+            engine.recovery.onFlowAdded(Objects.requireNonNull(flows.findByKey(key)), true);
+        }
         return true;
     }
 

@@ -1,5 +1,7 @@
 package io.bulkhead.controller.region;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.bulkhead.allocation.RegionLeg;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Route;
@@ -21,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,9 @@ final class InheritedRoutes implements RouteTable.Listener {
     /** The routes whose rates the parent has sent to this leader. Those of the others are from the log. */
     private final IntSet currentLabels = new IntOpenHashSet();
 
+    /** By label: the leg IDs that the parent has named during the present recovery. */
+    private final SetMultimap<Integer, Long> namedLegIds = HashMultimap.create();
+
     /** As in the latest Hello. A child may have an unknown hop at such a port. */
     private List<Integer> unreadPorts = List.of();
 
@@ -53,6 +59,7 @@ final class InheritedRoutes implements RouteTable.Listener {
         this.legs = legs;
         this.report = report;
         context.routes().addListener(this);
+        context.engine().failureReports.setDeferralListener(this::onRouteFailed);
         store.getTable(LogBatch.INHERITED_ROUTE_TABLE).values().stream()
                 .map(value -> LogBatch.parseValue(InheritedRouteRecord.parser(), value))
                 .sorted(Comparator.comparingInt(stored -> stored.getRoute().getLabel()))
@@ -70,6 +77,7 @@ final class InheritedRoutes implements RouteTable.Listener {
         setFlowLimits(route, stored.getFlowRateKbps(), stored.getFlowBurstKbit());
         route.setLegLatencyUs(stored.getLegLatencyUs());
         if (stored.getIsAdopted()) {
+            route.setUnnamed(context.counters().isRecovering());
             entries.put(
                     route.label, new Entry(route, routeLegs, context.counters().isRecovering()));
             logRoute(route);
@@ -96,6 +104,7 @@ final class InheritedRoutes implements RouteTable.Listener {
     void failRoute(int label, long nowNs) {
         Route route = findRoute(label);
         if (route != null) {
+            route.setUnnamed(false);
             context.failures().failRoute(route, "the parent reported their failure", nowNs);
         }
     }
@@ -124,9 +133,29 @@ final class InheritedRoutes implements RouteTable.Listener {
     /** A child that could add itself to another's route could then report that route as failed. */
     boolean isPossibleVisit(RouteRecord visit) {
         Entry entry = entries.get(visit.getLabel());
-        return entry == null
-                || entry.isAdopted()
-                || entry.legs().containsAll(RegionLeg.splitRoute(context.topology(), visit));
+        List<RegionLeg> visitLegs = RegionLeg.splitRoute(context.topology(), visit);
+        return namedLegIds.containsKey(visit.getLabel())
+                ? visitLegs.stream().allMatch(leg -> namedLegIds.containsEntry(visit.getLabel(), leg.id()))
+                : entry == null || entry.isAdopted() || entry.legs().containsAll(visitLegs);
+    }
+
+    /** Removes the traced visits that {@code namedHops} omit, and returns whether there were any. The others may fail from now on. */
+    boolean applyNames(List<Hop> namedHops, long nowNs) {
+        namedHops.forEach(hop -> namedLegIds.put(hop.getRouteLabel(), hop.getLegId()));
+        boolean hasFalseVisit = false;
+        for (int label :
+                namedHops.stream().mapToInt(Hop::getRouteLabel).distinct().toArray()) {
+            Entry entry = entries.get(label);
+            if (entry != null) {
+                hasFalseVisit |= removeVisits(entry, leg -> !namedLegIds.containsEntry(label, leg.id()), nowNs);
+            }
+            Route route = findRoute(label);
+            if (route != null) {
+                route.setUnnamed(false);
+                context.engine().failureReports.requestFailures(route);
+            }
+        }
+        return hasFalseVisit;
     }
 
     void adoptRoute(InheritedRouteRecord traced, long nowNs) {
@@ -135,6 +164,7 @@ final class InheritedRoutes implements RouteTable.Listener {
         Entry entry = entries.get(record.getLabel());
         if (entry == null) {
             Route added = addRoute(record, tracedLegs, traced.getRateKbps(), false, nowNs);
+            added.setUnnamed(true);
             entries.put(added.label, new Entry(added, tracedLegs, true));
             logRoute(added);
             return;
@@ -148,6 +178,7 @@ final class InheritedRoutes implements RouteTable.Listener {
                 && !entry.legs().containsAll(tracedLegs)
                 && (mayBeReissued || tracedLegs.containsAll(entry.legs()))) {
             route = replaceRoute(new Entry(route, entry.legs(), true), record, tracedLegs, nowNs);
+            route.setUnnamed(true);
         }
         if (!currentLabels.contains(route.label)) {
             context.engine().requests.setInheritedRate(route, traced.getRateKbps(), false);
@@ -187,7 +218,7 @@ final class InheritedRoutes implements RouteTable.Listener {
             return first.getRateKbps() == 0 ? null : createRoute(hops, nowNs);
         }
         if (first.getRateKbps() == 0) {
-            removeVisits(entry, hops, nowNs);
+            removeVisits(entry, leg -> hops.stream().anyMatch(hop -> hop.getEntryPort() == getEntryPort(leg)), nowNs);
         } else if (hops.stream().anyMatch(hop -> unreadPorts.contains(hop.getEntryPort()) && !entry.hasLeg(hop))) {
             report.addUnconfirmedRoute(first.getRouteLabel());
         } else if (!entry.hasLeg(first)) {
@@ -260,19 +291,18 @@ final class InheritedRoutes implements RouteTable.Listener {
         return route;
     }
 
-    /** The parent removes only some visits if a child has invented them, and the others then stay. */
-    private void removeVisits(Entry entry, List<Hop> hops, long nowNs) {
-        List<RegionLeg> keptLegs = entry.legs().stream()
-                .filter(leg -> hops.stream().noneMatch(hop -> hop.getEntryPort() == getEntryPort(leg)))
-                .toList();
+    /** The parent removes only some visits if a child has invented them, and the others then stay. Returns false if none is removed. */
+    private boolean removeVisits(Entry entry, Predicate<RegionLeg> isRemoved, long nowNs) {
+        List<RegionLeg> keptLegs =
+                entry.legs().stream().filter(isRemoved.negate()).toList();
         if (keptLegs.size() == entry.legs().size()) {
-            return;
+            return false;
         }
         Route route = entry.route();
         if (keptLegs.isEmpty()
                 || (!route.paths.isEmpty() && !keptLegs.contains(entry.legs().get(0)))) {
             removeRoute(entry, nowNs);
-            return;
+            return true;
         }
         RouteRecord.Builder record =
                 RouteRecord.newBuilder().setLabel(route.label).setQueueClass(route.record.getQueueClass());
@@ -281,10 +311,12 @@ final class InheritedRoutes implements RouteTable.Listener {
             record.setEndpoint(route.record.getEndpoint());
         }
         logRoute(replaceRoute(entry, record.build(), keptLegs, nowNs));
+        return true;
     }
 
     private Route replaceRoute(Entry entry, RouteRecord record, List<RegionLeg> routeLegs, long nowNs) {
         Route route = context.engine().requests.replaceInheritedRoute(entry.route(), record, nowNs);
+        route.setUnnamed(entry.route().isUnnamed());
         entries.put(route.label, new Entry(route, routeLegs, entry.isAdopted()));
         legs.acquireLegs(routeLegs);
         route.setLegLatencyUs(Math.max(entry.route().getLegLatencyUs(), legs.sumLatenciesUs(routeLegs)));
@@ -301,6 +333,7 @@ final class InheritedRoutes implements RouteTable.Listener {
 
     private void removeRoute(Entry entry, long nowNs) {
         Route route = entry.route();
+        route.setUnnamed(false);
         if (!route.paths.isEmpty()) {
             context.failures().failRoute(route, "the parent removed their hops", nowNs);
         }
@@ -314,6 +347,13 @@ final class InheritedRoutes implements RouteTable.Listener {
     void addHops(Hello.Builder hello) {
         unreadPorts = List.copyOf(hello.getUnreadPortsList());
         visitHops((hop, exitPort) -> hello.addHops(hop));
+        entries.values().stream()
+                .map(Entry::route)
+                .filter(Route::isUnnamed)
+                .forEach(route -> hello.addUnnamedRoutes(route.label));
+        if (!context.counters().isRecovering()) {
+            namedLegIds.clear();
+        }
         reportFailedRoutes();
     }
 
@@ -326,7 +366,8 @@ final class InheritedRoutes implements RouteTable.Listener {
     private void reportFailedRoutes() {
         entries.values().stream()
                 .map(Entry::route)
-                .filter(Route::isFailed)
+                .filter(route ->
+                        route.isFailed() || context.engine().failureReports.isDeferred(route))
                 .forEach(route -> report.addFailedRoute(route.label));
     }
 

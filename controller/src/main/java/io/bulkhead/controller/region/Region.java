@@ -167,6 +167,8 @@ public final class Region implements Uplink.Child {
         planner.displacedRoutes.traffic.expireTraffic(session != null, nowNs);
         if (session == null) {
             orphanedRoutes.removeFailedRoutes(nowNs);
+        } else {
+            orphanedRoutes.onParentPresent();
         }
         while (session != null && !session.getQueuedCommands().isEmpty()) {
             applyCommands(session, session.getQueuedCommands().remove(), nowNs);
@@ -175,6 +177,10 @@ public final class Region implements Uplink.Child {
 
     private void applyCommands(ParentSession session, Commands commands, long nowNs) {
         commands.getDecisionsList().forEach(operationRelay::applyDecision);
+        if (routes.applyNames(commands.getNamedHopsList(), nowNs)) {
+            // A false visit may have displaced a true one.
+            context.engine().recovery.repeatProgress();
+        }
         commands.getAssignmentsList().forEach(flows::assignFlow);
         if (commands.hasUnreadKbps()) {
             context.engine().recovery.setReadAwaited(commands.getUnreadKbps() > 0 || commands.getAwaitsRead());

@@ -103,6 +103,9 @@ public final class Route {
     /** It is from before a loss of state, and may carry lost paths. No path joins it, and no command changes its hops. */
     boolean isFrozen;
 
+    /** A region has traced it, and its parent has not named its visits. One may be invented, so no child's word counts against it. */
+    private boolean isUnnamed;
+
     /** Only contingency plans use it. */
     boolean isDormant;
 
@@ -157,6 +160,14 @@ public final class Route {
 
     public boolean isInUse() {
         return !isFailed && !isRemoved && !isDormant;
+    }
+
+    public boolean isUnnamed() {
+        return isUnnamed;
+    }
+
+    public void setUnnamed(boolean isUnnamed) {
+        this.isUnnamed = isUnnamed;
     }
 
     public boolean isFrozen() {

@@ -33,6 +33,7 @@ final class DomainRecovery {
     private final Set<Integer> unreadPorts;
     private final Set<Integer> unreadEndpoints;
     private final Set<Long> pendingRemovals;
+    private final Set<Integer> unnamedRoutes;
     private long unreadKbps;
 
     DomainRecovery(EngineContext context, Child child, Session session, Hello hello) {
@@ -42,6 +43,7 @@ final class DomainRecovery {
         this.hello = hello;
         unreadPorts = new HashSet<>(hello.getUnreadPortsList());
         unreadEndpoints = new HashSet<>(hello.getUnreadEndpointsList());
+        unnamedRoutes = child.isRegion ? new HashSet<>(hello.getUnnamedRoutesList()) : Set.of();
         pendingRemovals = new HashSet<>(hello.getPendingRemovalsList());
     }
 
@@ -127,6 +129,10 @@ final class DomainRecovery {
 
     boolean isPortUnread(int port) {
         return unreadPorts.contains(port);
+    }
+
+    boolean isRouteUnnamed(int label) {
+        return unnamedRoutes.contains(label);
     }
 
     void addUnreadBandwidth(long bandwidthKbps) {

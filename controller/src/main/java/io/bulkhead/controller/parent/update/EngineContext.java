@@ -32,6 +32,9 @@ final class EngineContext {
     /** Gets each direction of a flow that an operator has just added. */
     Consumer<Flow> creationListener = direction -> {};
 
+    /** Runs when a flow is refused for lack of capacity. */
+    Runnable shortageListener = () -> {};
+
     EngineContext(ParentContext parent) {
         this.parent = parent;
         settings = parent.getSettings();

@@ -153,10 +153,16 @@ public final class FailureHandler {
      * repaired or refused as after a failure, but keeps its entries until it has others.
      */
     public void invalidateSilentRoute(Route route, int fromIndex, int toIndex, long nowNs) {
+        if (!route.isInherited) {
+            blameLoss(route, fromIndex, toIndex, nowNs);
+            invalidatePaths(route);
+        }
+    }
+
+    void invalidatePaths(Route route) {
         if (route.isInherited) {
             return;
         }
-        blameLoss(route, fromIndex, toIndex, nowNs);
         context.parent.routes().closeRoute(route);
         for (Path path : List.copyOf(route.paths)) {
             // A pinned flow would never return to the path.
@@ -199,7 +205,7 @@ public final class FailureHandler {
      * learns of its failure from the children.
      */
     public void failRoute(Route route, String cause, long nowNs) {
-        if (!route.isInUse()) {
+        if (!route.isInUse() || route.isUnnamed()) {
             return;
         }
         failedRouteCount++;
@@ -234,7 +240,7 @@ public final class FailureHandler {
     }
 
     private void setImpairment(Route route, @Nullable Impairment impairment) {
-        if (!route.isInUse() || Objects.equals(impairment, route.getImpairment())) {
+        if (!route.isInUse() || route.isUnnamed() || Objects.equals(impairment, route.getImpairment())) {
             return;
         }
         if (impairment != null && route.getImpairment() == null) {

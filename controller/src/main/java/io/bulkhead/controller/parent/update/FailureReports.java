@@ -13,12 +13,14 @@ import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Acts on a child's word that a route or a link has failed. Only a current report shuts a path that traffic may use. After
@@ -51,8 +53,18 @@ public final class FailureReports {
     /** The links that each child has reported down beyond its allowance. */
     private final Map<Child, IntLinkedOpenHashSet> deferredLinks = new LinkedHashMap<>();
 
+    private final DeferredFailures deferredFailures;
+
+    /** Their capacity is needed, so they fail unless their reporters soon say that they work again. */
+    private final DelayQueue<Route> revokedRoutes;
+
+    private Consumer<Route> deferralListener = route -> {};
+
     FailureReports(EngineContext context, FailureHandler failures) {
         parent = context.parent;
+        deferredFailures = new DeferredFailures(parent);
+        revokedRoutes = new DelayQueue<>(parent.getSettings().deadlineNs() / 4);
+        context.shortageListener = this::onCapacityShortage;
         paths = context.paths;
         this.failures = failures;
         implications = context.implications;
@@ -126,11 +138,17 @@ public final class FailureReports {
 
     private void applyReport(
             Child child, Route route, int fromIndex, int toIndex, boolean isCertain, String cause, long nowNs) {
-        if (!route.isInUse()) {
+        if (!route.isInUse() || route.isUnnamed()) {
             return;
         }
         if (!isCertain && route.isVerified()) {
             queryChild(child, route, nowNs);
+            return;
+        }
+        if (deferredFailures.tryDeferFailure(child, route, nowNs)) {
+            failures.impairRoute(route, LATE_REPORT);
+            failures.invalidatePaths(route);
+            deferralListener.accept(route);
             return;
         }
         if (route.getSourceDomain() == parent.topology().getOutsideDomain()) {
@@ -139,21 +157,64 @@ public final class FailureReports {
         failures.failReportedRoute(route, fromIndex, toIndex, cause, nowNs);
     }
 
+    /** In a region: {@code listener} hears of each broken route that stays because its source is absent. */
+    public void setDeferralListener(Consumer<Route> listener) {
+        deferralListener = listener;
+    }
+
+    public boolean isDeferred(Route route) {
+        return deferredFailures.isDeferred(route);
+    }
+
+    /** Returns whether a search has lacked capacity within the last deadline. */
+    public boolean hasShortage(long nowNs) {
+        return deferredFailures.hasShortage(nowNs);
+    }
+
+    private void onCapacityShortage() {
+        long nowNs = parent.getTimeNs();
+        deferredFailures.recordShortage(nowNs);
+        deferredFailures.endDeferrals(true, (reporter, route) -> {
+            queryChild(reporter, route, nowNs);
+            revokedRoutes.add(route, nowNs);
+        });
+    }
+
+    private void recheckDeferredRoutes(boolean rechecksAll, long nowNs) {
+        deferredFailures.endDeferrals(rechecksAll, (reporter, route) -> queryChild(reporter, route, nowNs));
+    }
+
     /** In a region: takes the repairable routes into use again, until a child repeats their failure. */
     public void recheckInheritedRoutes(long nowNs) {
         for (Route route : repairableRoutes) {
-            paths.repairInheritedRoute(route);
-            for (int domain : route.domains) {
-                if (domain != parent.topology().getOutsideDomain()) {
-                    queryChild(parent.children().getChild(domain), route, nowNs);
-                }
-            }
+            recheckRoute(route, nowNs);
         }
         repairableRoutes.clear();
+        recheckDeferredRoutes(true, nowNs);
+    }
+
+    /** In a region: has the children of a route that was {@linkplain Route#isUnnamed unnamed} repeat what was ignored. */
+    public void requestFailures(Route route) {
+        paths.markChanged(route);
+        Arrays.stream(route.domains)
+                .filter(domain -> domain != parent.topology().getOutsideDomain())
+                .mapToObj(parent.children()::findSession)
+                .filter(Objects::nonNull)
+                .forEach(session -> session.getOutbox().setRepeatsFailures(true));
+    }
+
+    private void recheckRoute(Route route, long nowNs) {
+        paths.repairInheritedRoute(route);
+        for (int domain : route.domains) {
+            if (domain != parent.topology().getOutsideDomain()) {
+                queryChild(parent.children().getChild(domain), route, nowNs);
+            }
+        }
     }
 
     /** Asks a new session about the routes for which the last one gave no answer. */
     void repeatQueries(Child child) {
+        recheckDeferredRoutes(false, parent.getTimeNs());
         for (Route route : List.copyOf(querySequences.column(child).keySet())) {
             querySequences.put(route, child, NO_SEQUENCE);
             queryChild(child, route, parent.getTimeNs());
@@ -177,12 +238,19 @@ public final class FailureReports {
     private void onQueryAnswered(Child child, Route route, long sequence) {
         if (querySequences.row(route).remove(child, sequence)
                 && !querySequences.containsRow(route)
+                && !deferredFailures.isDeferred(route)
                 && LATE_REPORT.equals(route.getImpairment())) {
             failures.clearImpairment(route);
         }
     }
 
     void impairUnansweredRoutes(long nowNs) {
+        recheckDeferredRoutes(false, nowNs);
+        revokedRoutes.drainDue(nowNs, route -> {
+            if (querySequences.containsRow(route)) {
+                failures.failRoute(route, "a search needs the capacity of a broken route", nowNs);
+            }
+        });
         unansweredRoutes.drainDue(nowNs, route -> {
             if (querySequences.containsRow(route) && !route.isImpairedForAllPaths()) {
                 failures.impairRoute(route, LATE_REPORT);

@@ -139,6 +139,9 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
         long lifetimeNs = isTemporary
                 ? context.settings.deadlineNs() / 4
                 : parent.environment().getRandom().nextLong(MIN_REFUSAL_LIFETIME_NS, MIN_REFUSAL_LIFETIME_NS * 3 / 2);
+        if (refused.capacityLimited()) {
+            context.shortageListener.run();
+        }
         watch.watchRefusal(demand, refused, seenVersion, lifetimeNs, relief, nowNs);
     }
 

@@ -196,7 +196,7 @@ final class PathAdopter {
         }
         if (isUnconfirmed
                 || (needsAssignment(direction) && surveyed.getRequest().getRevision() != direction.getRevision())) {
-            if (hasProvisionalKey(surveyed)) {
+            if (hasProvisionalKey(surveyed) || surveyed.getPathsCount() > 0) {
                 // Only a flow with an epoch is assigned to its child's entry.
                 context.paths.raiseEpoch(direction, 1);
             }

@@ -108,6 +108,12 @@ public final class StateRecovery {
         progressListener = listener;
     }
 
+    public void repeatProgress() {
+        if (surveys != null) {
+            progressListener.accept(surveys);
+        }
+    }
+
     /** Requires that no child has a session. */
     public void startRecovery() {
         surveys = new ChildSurveys(context.parent);
@@ -291,6 +297,7 @@ public final class StateRecovery {
         Source source = sources.get(child);
         if (source != null) {
             needsReview |= orphans.handleReport(child, report);
+            source.needsSurvey |= report.getRemovedFlowsList().stream().anyMatch(source.pendingFlows::containsKey);
             source.needsSurvey |= report.getIngressesList().stream()
                     .filter(status -> !status.getUnconfirmed())
                     .map(IngressStatus::getFlowKey)

@@ -179,7 +179,14 @@ final class Synchronizer {
         Hop expected = route.buildHop(index);
         Hop actual = actualHops.remove(getHopKey(expected));
         boolean isMissing = actual == null || actual.getLegId() != expected.getLegId();
-        if (isMissing && route.isDormant()) {
+        boolean isUnnamed = recovery.isRouteUnnamed(route.label);
+        if (isUnnamed) {
+            session.getOutbox().addNamedHops(expected);
+        }
+        if (isMissing && isUnnamed && actual != null) {
+            // The region has believed a false visit. It sends another Hello once it has dropped that.
+            return;
+        } else if (isMissing && route.isDormant()) {
             context.paths.removeDormantRoute(route);
         } else if (isMissing && recovery.isPortUnread(expected.getEntryPort())) {
             recovery.addUnreadBandwidth(expected.getRateKbps());
