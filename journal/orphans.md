@@ -1,0 +1,44 @@
+# Lost state: remove nothing on a guess
+
+## Problem
+
+A leader of the top group removed what its log lacked, after guessing whether that log was old. No guess is right while a switch is unread, so each fix had added one:
+`ForeignRules`, `UnusedElements`, `mayHaveLaterRules`, `skipLostLabels`, `isRecentLabel`. Seven pinned tests remained, and a restore removed every later flow.
+
+A model-made sweep returned every group to old or empty disks, with random disconnected switches and restarts of the parent. In 800 runs, 0.4.0 lost the later flow in 211 and blocked a new
+flow in 641. A model-made prototype of the rule below had 0 and 0. In its development, frozen routes cut the losses on shared routes from 83 to 34 of 160, and the rule on discarded records to 0.
+
+## Rule
+
+The top group recovers as a region does, with the operator as its parent. `RollbackSweepTest` is that sweep, with restores, a region's own routes, a check every 50 ms,
+and a discard at the end after which no hop or reservation may remain. It passed 780 of 780 runs that development had not used.
+
+| Decision | Rejected | Why |
+| --- | --- | --- |
+| A frozen route gets no command at all. | The prototype sent the higher of the surveyed and the known rate. | No path joins the route, so no rate must rise. That deleted the sum of known and excess rates. |
+| A later request shows by its revision, or by a version above the log's last. | Every path that the log lacks | With intact domains, a mere reroute would become an orphan. |
+| A child's own versions are judged by bandwidth, queue class and standby. | Every unknown one is later. | They have no order, and a domain repairs flows without its parent. An intact log would refuse such a flow after the domain lost its disks. |
+| Reports update the orphans. | A new survey for each change | A survey ends the child's session. A liar in a region could do that twice a second, by dropping invented orphans one by one. |
+| The first label is a hash of the term and the time. | A random number | The draw shifted every schedule of the simulator, and gains nothing: labels need not be secret. |
+| A flow whose key an orphan has waits for it. | Keys from the clock in every generation | Five more bytes in each key and version of a storm, for a case that needs empty disks and absent children. |
+| A region ignores failures of a traced route until its parent names the visits. | Keeping the visits apart | The invented visit may be the only one traced, and its failure would still be reported under the honest route's label. |
+
+## Finds
+
+- **Three seeds leaked hops** with three tiers (94000517, 94000811, 94002204). Two regions lost their disks around a failover of the parent. The hops after the first were disputed until its next Hello,
+  and a region that finished its survey sent none. Frozen routes have the same trap. A region now compares its unread elements with its last Hello, and opens a new session when they are fewer.
+- **A discarded record made its label stale,** so the next flow on the route failed it.
+- **A domain sends no status for the paths of a failed route.** The first version assumed that only regions omit it, and an orphan kept a path that it had lost.
+- **A region listed the paths of its old log** as if a switch had them. They hid a later modification, and would have been orphans.
+- **A liar's invented prefix displaced the honest one** in a region without disks. The parent now names the leg, and the region traces again.
+- **A put removed an orphan** that a restored region had under the lost key: only an entry without a key was assigned.
+- **A nested region removed a flow during its key change,** in 8 of 31 schedules of one test, also in 0.4.0's code: a command for the new key overtook the deferred assignment.
+- **Seed 156:** a flow waited for a survey that the removal of its match's entry did not trigger.
+
+## What remains
+
+- A deleted flow returns with an old log, since no switch has a trace of a delete. The alarm says so.
+- A frozen route keeps the capacity of flows that have left it, so a dead switch costs capacity until it is removed. Only a survey could tell that capacity from a lost flow's.
+- With old disks in the domain too, a lost change of a local flow's latency bound leaves no trace in its entry, and is undone.
+- A label collision is tested only with a forged survey. One that a failure hits within the move can take the orphan's path.
+- A pinned flow cannot regain a path that was lost before its domain lost its disks: no store has the links, and no switch the entries.
