@@ -32,7 +32,7 @@ and a discard at the end after which no hop or reservation may remain. It passed
 - **A region listed the paths of its old log** as if a switch had them. They hid a later modification, and would have been orphans.
 - **A liar's invented prefix displaced the honest one** in a region without disks. The parent now names the leg, and the region traces again.
 - **A put removed an orphan** that a restored region had under the lost key: only an entry without a key was assigned.
-- **A nested region removed a flow during its key change,** in 8 of 31 schedules of one test, also in 0.4.0's code: a command for the new key overtook the deferred assignment.
+- **A nested region removed a flow during its key change,** in about a quarter of one test's schedules: a command for the new key overtook the deferred assignment.
 - **Seed 156:** a flow waited for a survey that the removal of its match's entry did not trigger.
 
 ## What remains
