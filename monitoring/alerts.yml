@@ -56,6 +56,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A parent replica was deposed, sent a false output or is faulty. 'bulkhead alarm list' shows the evidence."
+      - alert: BulkheadOrphans
+        expr: max(bulkhead_orphans) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The parent has lost {{ $value }} entries, and cannot repair them. 'bulkhead orphan list' shows which."
       - alert: BulkheadDomainQuarantined
         expr: bulkhead_domains_quarantined > 0
         labels: {severity: critical}

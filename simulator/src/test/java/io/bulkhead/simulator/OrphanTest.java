@@ -330,6 +330,39 @@ class OrphanTest {
                 .isZero();
     }
 
+    /** Domain x never has all its switches read, so it can claim a loss at any time. It then withholds its survey. */
+    @Test
+    void falseClaimOfLostStateDelaysABystanderOnceByLessThanADeadline() {
+        start(false, "200 a b c", "200 x b");
+        watchedFlows.add(chain.putFlow(chain.createFlow("a", "c"), 1_000));
+        ScriptedLiar.Script liar = chain.liar.getScript("x");
+        liar.helloFilter = message -> message.toBuilder()
+                .setHello(message.getHello().toBuilder().addUnreadPorts(0))
+                .build();
+        restartParent();
+        liar.helloFilter = message -> message.getHello().hasSurvey()
+                ? message.toBuilder().clearHello().build()
+                : message.toBuilder()
+                        .setHello(message.getHello().toBuilder().setHasLostState(true))
+                        .build();
+
+        List<Long> delaysMs = new ArrayList<>();
+        for (int count = 0; count < 100; count++) {
+            if (count % 20 == 0) {
+                chain.cluster.getGroup("x").closeConnections();
+            }
+            FlowSpec flow = chain.putFlow(chain.createFlow("a", "c"), 0);
+            delaysMs.add(chain.measureMsUntil(() -> chain.isForwarding(flow)));
+            chain.runForMs(20);
+        }
+
+        assertThat(listAlarmKinds()).contains("state_recovery");
+        assertThat(delaysMs)
+                .allMatch(delayMs -> delayMs < 1_000)
+                .filteredOn(delayMs -> delayMs > 200)
+                .hasSize(1);
+    }
+
     private static ChildMessage replaceLabel(ChildMessage message, int oldLabel, int newLabel) {
         ChildMessage.Builder forged = message.toBuilder();
         Hello.Builder hello = forged.getHelloBuilder();

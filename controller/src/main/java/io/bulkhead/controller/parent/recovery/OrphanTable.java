@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.recovery;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.bulkhead.controller.parent.child.Child;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -63,16 +65,17 @@ public final class OrphanTable {
 
     /** {@code mayHaveEntry} accepts a discard whose entry may still exist, although it is not among {@code entries}. */
     void replaceOrphans(Child child, List<SurveyedFlow> entries, Predicate<Orphan> mayHaveEntry) {
-        Map<String, SurveyedFlow> entriesByMatch = entries.stream()
-                .collect(Collectors.toMap(entry -> formatMatch(new EntryMatch(entry.getRequest())), entry -> entry));
-        for (Orphan orphan : countOrphans(child) == 0 ? List.<Orphan>of() : List.copyOf(orphans.values())) {
-            String match = formatMatch(new EntryMatch(orphan));
-            if (getChildNumber(orphan) == child.number
-                    && !entriesByMatch.containsKey(match)
-                    && !(orphan.getIsDiscarded() && mayHaveEntry.test(orphan))) {
-                removeOrphan(match);
-            }
-        }
+        Set<String> matches = entries.stream()
+                .map(entry -> formatMatch(new EntryMatch(entry.getRequest())))
+                .collect(Collectors.toSet());
+        List.copyOf(Maps.filterEntries(
+                                orphans,
+                                listed -> getChildNumber(listed.getValue()) == child.number
+                                        && !matches.contains(listed.getKey())
+                                        && !(listed.getValue().getIsDiscarded()
+                                                && mayHaveEntry.test(listed.getValue())))
+                        .keySet())
+                .forEach(this::removeOrphan);
         entries.forEach(this::putOrphan);
     }
 
@@ -105,6 +108,10 @@ public final class OrphanTable {
 
     private int getChildNumber(Orphan orphan) {
         return context.topology().getEndpoint(orphan.getSource()).getDomain();
+    }
+
+    public int getOrphanCount() {
+        return orphans.size();
     }
 
     public int countOrphans(Child child) {

@@ -429,7 +429,9 @@ public final class StateRecovery {
     public List<String> listUnreadChildren() {
         ChildSurveys current = surveys;
         return context.children.getAll().stream()
-                .filter(child -> current == null ? !child.hasHadSession() : !current.isFullyRead(child))
+                .filter(child -> current == null
+                        ? !child.hasHadSession()
+                        : !current.isFullyRead(child) || newlySurveyed.contains(child))
                 .map(child -> child.id)
                 .toList();
     }

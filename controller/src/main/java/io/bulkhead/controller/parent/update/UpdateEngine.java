@@ -249,6 +249,7 @@ public final class UpdateEngine {
 
     public void collectMetrics(ObjDoubleConsumer<String> collector) {
         context.timeline.collectMetrics(collector);
+        collector.accept("bulkhead_orphans", recovery.orphans.table.getOrphanCount());
         collector.accept("bulkhead_updates_queued", getQueuedCount());
         collector.accept("bulkhead_updates_active", getUpdateCount());
         collector.accept("bulkhead_retries_total", (double) planner.demands.getRetryCount());
