@@ -7,13 +7,16 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Checks the models of an update and of a plan's activation with Spin. */
+/** Checks the models of an update, of a plan's activation and of the allocator's revocations with Spin. */
 @Execution(ExecutionMode.CONCURRENT)
 class UpdateModelTest {
     private static final Path MODEL_DIRECTORY =
@@ -74,6 +77,36 @@ class UpdateModelTest {
             })
     void brokenActivationIsCaught(String defect) throws Exception {
         assertThat(checkModel("activation.pml", defect)).contains("assertion violated is_packet_delivered");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UNCHANGED", "DEADLINES -DMAX_INTERIOR_CAPACITY=2", "LIAR"})
+    void revocationIsSafeAndEnds(String macros) throws Exception {
+        assertThat(checkModel("revocation.pml", macros))
+                .contains("errors: 0")
+                .doesNotContain("too small", "not completed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NO_LEDGER_TEST -DDEADLINES, is_within_capacity",
+        "NO_WAIT, is_in_order",
+        "NO_FREE_BANDWIDTH, is_in_order",
+        "NO_VICTIMS, is_in_order",
+        "NO_RANKED_HOLDS, is_in_order",
+        "ACCEPT_STALE_ANSWER -DDEADLINES -DMAX_INTERIOR_CAPACITY=2, is_backed_by_hold",
+        "REVOKE_GRANTED -DLIAR, is_revocable",
+        "REVOKE_BYSTANDER -DLIAR, crosses_child",
+        "NO_DEADLINE -DLIAR, is_resolved"
+    })
+    void brokenRevocationIsCaught(String macros, String assertion) throws Exception {
+        assertThat(checkModel("revocation.pml", macros)).contains("assertion violated " + assertion);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void staleFreeBandwidthKeepsTheOrderOfRank() throws Exception {
+        assertThat(checkModel("revocation.pml", "MAX_INTERIOR_CAPACITY=2")).contains("errors: 0");
     }
 
     /** A deposed leader blocks for ever, so -E accepts blocked processes in an end state. */
