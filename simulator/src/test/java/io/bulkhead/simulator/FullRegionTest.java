@@ -9,13 +9,11 @@ import io.bulkhead.simulator.runtime.Conditions;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Region east reports a heap that holds one entering route. A failed set-up throws no AssertionError. */
 class FullRegionTest {
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowSharesALongerRouteIntoAFullRegion() {
         checkState(installSecondFlow(true) == FlowState.INSTALLED);
 

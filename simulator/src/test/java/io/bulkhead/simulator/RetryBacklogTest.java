@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Thousands of flows lose their standby to domain e, whose other entry is full. They must not delay a flow that fits. */
 class RetryBacklogTest {
@@ -63,7 +62,6 @@ class RetryBacklogTest {
 
     /** Rounds take as long as on a saturated parent. Without the backlog the flow is in time. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowThatFitsIsInstalledWithinTwoSeconds() {
         setEntryDrained(true);
         FlowSpec narrow = createFlow(FLOW_COUNT + 1, FLOW_KBPS / 2).toBuilder()

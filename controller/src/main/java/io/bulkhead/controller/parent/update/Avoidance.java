@@ -138,6 +138,10 @@ final class Avoidance {
         }
     }
 
+    void excludeLink(int link) {
+        excludedLinks.set(link);
+    }
+
     void excludeDomain(int domain) {
         excludedDomains.set(domain);
     }

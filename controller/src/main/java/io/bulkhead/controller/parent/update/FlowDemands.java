@@ -104,8 +104,8 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
         FlowDemand demand = new FlowDemand(flow, rank);
         task.demand = demand;
         task.demandedNs = Math.min(task.demandedNs, nowNs);
-        // Most such retries fail, so no flow waits for them.
-        if (task.relief == null || !task.relief.wasFinal() || !task.relief.isCapacity()) {
+        // Most retries of a final refusal fail, so no flow waits for them.
+        if (task.relief == null || !task.relief.wasFinal()) {
             allocator.beginContention(demand, task.demandedNs);
         }
         return demand;

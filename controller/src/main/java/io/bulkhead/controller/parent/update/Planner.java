@@ -34,6 +34,9 @@ final class Planner implements Allocator.Listener<FlowDemand> {
     /** Bounds the holds, and the work queued at each child. */
     private static final int MAX_ACTIVE_UPDATE_COUNT = 65_536;
 
+    /** Each costs a negotiation. */
+    private static final int MAX_FULL_ENTRY_COUNT = 3;
+
     private static final long RESTORATION_POLL_NS = 1_000 * Timing.MS;
 
     private static final Step.Refused ESCALATION =
@@ -290,8 +293,7 @@ final class Planner implements Allocator.Listener<FlowDemand> {
 
     private void applyAgreement(Update update, Step.Agreed agreed, long nowNs) {
         Move move = FlowTask.of(update.flow).findMove();
-        Child fullRegion =
-                context.parent.topology().hasRegions() ? routeLimits.findFullRegion(update.flow, agreed) : null;
+        int fullEntry = context.parent.topology().hasRegions() ? routeLimits.findFullEntry(update.flow, agreed) : -1;
         if (update.restoration != null && !update.restoration.acceptsPaths(agreed.newPaths())) {
             restoreNextPath(update);
         } else if (update.flow.getGroup() != null
@@ -300,8 +302,8 @@ final class Planner implements Allocator.Listener<FlowDemand> {
             beginNegotiation(update);
         } else if (hasExcludedTransit(update)) {
             updates.restartUpdate(update, nowNs);
-        } else if (fullRegion != null) {
-            avoidFullRegion(update, fullRegion, nowNs);
+        } else if (fullEntry >= 0) {
+            avoidFullRegion(update, fullEntry, nowNs);
         } else if (repeatsImpairedPath(update.flow, agreed)) {
             refuseUpdate(update, NO_BETTER_PATH, false, nowNs);
         } else if (move == null || move.acceptPaths(agreed.newPaths())) {
@@ -313,14 +315,19 @@ final class Planner implements Allocator.Listener<FlowDemand> {
         }
     }
 
-    private void avoidFullRegion(Update update, Child region, long nowNs) {
+    /** A path that enters the region elsewhere may share a route that exists. */
+    private void avoidFullRegion(Update update, int entryLink, long nowNs) {
+        Child region = context.children.getChild(context.parent.topology().getToDomain(entryLink));
         update.fullRegion = region;
-        if (update.flow.hasEndpointIn(region.number)
-                || update.avoidance.getAvoidedDomains().get(region.number)) {
-            widenOrRefuse(update, routeLimits.refuseFlow(update.flow, region, Shortage.NONE), nowNs);
-        } else {
+        if (!update.flow.hasEndpointIn(region.number)
+                && !update.avoidance.getAvoidedDomains().get(region.number)) {
             update.avoidance.excludeDomain(region.number);
             beginNegotiation(update);
+        } else if (update.restoration == null && update.fullEntryCount++ < MAX_FULL_ENTRY_COUNT) {
+            update.avoidance.excludeLink(entryLink >> 1);
+            beginNegotiation(update);
+        } else {
+            widenOrRefuse(update, routeLimits.refuseFlow(update.flow, region, Shortage.NONE), nowNs);
         }
     }
 

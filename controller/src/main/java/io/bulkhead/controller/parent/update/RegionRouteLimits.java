@@ -15,7 +15,6 @@ import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.PathRecord;
 import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
 
 /** Limits the routes that enter each region to what its heap holds. The region cannot tell whether a leg will need a new route. */
 final class RegionRouteLimits implements RouteTable.Listener {
@@ -65,9 +64,8 @@ final class RegionRouteLimits implements RouteTable.Listener {
         }
     }
 
-    /** Returns a region that has no room for a new route of {@code agreed}, or null. */
-    @Nullable
-    Child findFullRegion(Flow flow, Step.Agreed agreed) {
+    /** Returns a directed link by which a new route of {@code agreed} enters a region that has no room for it, or -1. */
+    int findFullEntry(Flow flow, Step.Agreed agreed) {
         int queueClass = QueueClasses.fromPriority(flow.getPriority());
         for (PathRecord path : Iterables.concat(agreed.newPaths(), agreed.reversePaths())) {
             for (int index = 0; index < path.getRoute().getLinksCount(); index++) {
@@ -76,11 +74,11 @@ final class RegionRouteLimits implements RouteTable.Listener {
                 if (child.isRegion
                         && isFull(child, flow)
                         && context.parent.routes().findEqualRoute(path.getRoute(), queueClass) == null) {
-                    return child;
+                    return path.getRoute().getLinks(index);
                 }
             }
         }
-        return null;
+        return -1;
     }
 
     /** A flow that moves has both its routes for a time, so it may exceed the limit by half. */

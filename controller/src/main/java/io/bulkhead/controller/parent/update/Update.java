@@ -62,6 +62,9 @@ final class Update {
     @Nullable
     Child fullRegion;
 
+    /** The number of links into such regions that it has excluded. */
+    int fullEntryCount;
+
     /** Seeks one path for a disconnected flow that has no diverse pair. */
     boolean isSinglePath;
 
