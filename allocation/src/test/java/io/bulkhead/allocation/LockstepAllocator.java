@@ -1,5 +1,7 @@
 package io.bulkhead.allocation;
 
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
@@ -27,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  * then the domains answer. It revokes no hold.
  */
 final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Flow> {
-    private static final Comparator<Flow> RANK_ORDER = Comparator.comparing((Flow flow) -> flow.hasSurvivor)
-            .thenComparingInt(flow -> -flow.priority)
+    private static final Comparator<Flow> RANK_ORDER = Comparator.comparingInt((Flow flow) -> flow.rank)
             .thenComparingInt(flow -> flow.bandwidthKbps)
             .thenComparingInt(flow -> flow.index);
 
@@ -45,7 +46,8 @@ final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Fl
         Refusal refusal;
 
         int roundCount;
-        private boolean hasSurvivor;
+        private int rank;
+        private List<FlatPath> earlierPaths = List.of();
         private Negotiation negotiation;
         private SimulatedNetwork.Holds holds;
         private Step step;
@@ -110,6 +112,18 @@ final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Fl
         allocateFlows(listRefused(demands));
     }
 
+    /** Returns the number of refused {@code demands} that fit without the new paths of the less urgent ones. It removes those paths. */
+    int countInversions(List<Flow> demands) {
+        int count = 0;
+        for (List<Flow> ranked : demands.stream().collect(Collectors.groupingBy(flow -> -flow.rank, TreeMap::new, Collectors.toList())).values()) {
+            for (Flow flow : listRefused(ranked)) {
+                count += simulation.routeFlow(flow.spec, flow.paths, null).refusal() == null ? 1 : 0;
+            }
+            ranked.forEach(flow -> setPaths(flow, flow.earlierPaths));
+        }
+        return count;
+    }
+
     static List<Flow> listRefused(List<Flow> demands) {
         return demands.stream().filter(flow -> flow.refusal != null).toList();
     }
@@ -118,7 +132,10 @@ final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Fl
         roundTimesNs.clear();
         requestCount = 0;
         nodeCount = 0;
-        demands.forEach(flow -> flow.hasSurvivor = !flow.paths.isEmpty());
+        for (Flow flow : demands) {
+            flow.earlierPaths = flow.paths;
+            flow.rank = (flow.paths.isEmpty() ? 0 : 8) + 7 - flow.priority;
+        }
         pending = new ArrayList<>(demands);
         pending.sort(RANK_ORDER);
         pending.removeIf(this::placeLocally);

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
  * Loads a workload with a {@link LockstepAllocator}, and cuts every link and SRLG that a scenario names.
  *
  * <p>Arguments: {@code NETWORK_FILE FLOW_FILE THREAD_COUNT SCENARIO_FILE...}. Only the first scenario runs in a cold JVM.
- * The parent's time is CPU time on one thread, and wall time on more.
+ * The parent's time is CPU time on one thread, and wall time on more. {@code -Dinversions=true} also counts what revocation would have to repair.
  */
 final class LockstepBenchmark {
     private LockstepBenchmark() {}
@@ -51,7 +51,11 @@ final class LockstepBenchmark {
                 simulation.failLink(network.getLinkIndex(link.id()));
             }
         }
-        measureAllocation(scenarioFile.getFileName().toString(), allocator, allocator.releaseBrokenPaths());
+        List<Flow> affected = allocator.releaseBrokenPaths();
+        measureAllocation(scenarioFile.getFileName().toString(), allocator, affected);
+        if (Boolean.getBoolean("inversions")) {
+            System.out.printf("  inversions %d%n", allocator.countInversions(affected));
+        }
     }
 
     /** The caller's thread is one of {@code threadCount}. */
