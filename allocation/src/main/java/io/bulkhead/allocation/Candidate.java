@@ -41,10 +41,11 @@ final class Candidate {
     /** Divides the path's slack among its legs, so that it is within {@code targetUs} if every domain meets its target. */
     void addSides(int pathIndex, int targetUs, int limitUs, int toleranceUs) {
         AbstractPath path = paths.get(pathIndex);
-        int[] avoidedSrlgs = constraints.get(pathIndex).avoidedSrlgs;
-        if (paths.size() == 2 && demand.rules().srlg()) {
-            avoidedSrlgs = IntSets.union(avoidedSrlgs, paths.get(1 - pathIndex).getBoundarySrlgs());
-        }
+        int[] partnerSrlgs = paths.size() == 2 && demand.rules().srlg()
+                ? paths.get(1 - pathIndex).getBoundarySrlgs()
+                : IntSets.EMPTY;
+        int[] avoidedSrlgs =
+                constraints.get(pathIndex).withoutSrlgs(partnerSrlgs).listAvoidedSrlgs();
         int slackUs = targetUs - path.latencyUs;
         int endLegCount = 0;
         int transitLegCount = 0;

@@ -20,7 +20,7 @@ record Correction(int domain, int[] firstAssumedSrlgs, int[] secondAssumedSrlgs,
                 secondAssumedSrlgs,
                 firstAssumedSrlgs,
                 alternatives.stream()
-                        .map(alternative -> new Alternative(alternative.secondBoundsUs, alternative.firstBoundsUs))
+                        .map(alternative -> new Alternative(alternative.secondBounds, alternative.firstBounds))
                         .toList());
     }
 
@@ -32,7 +32,7 @@ record Correction(int domain, int[] firstAssumedSrlgs, int[] secondAssumedSrlgs,
                 secondAssumedSrlgs,
                 alternatives.stream()
                         .map(alternative -> new Alternative(
-                                omitLatencies(alternative.firstBoundsUs), omitLatencies(alternative.secondBoundsUs)))
+                                omitLatencies(alternative.firstBounds), omitLatencies(alternative.secondBounds)))
                         .toList());
     }
 
@@ -51,8 +51,8 @@ record Correction(int domain, int[] firstAssumedSrlgs, int[] secondAssumedSrlgs,
     /** Returns whether every alternative raises the latency of a leg. {@code second} is null for a single path. */
     boolean contradictsPaths(AbstractPath first, @Nullable AbstractPath second) {
         for (Alternative alternative : alternatives) {
-            if (!raisesPath(alternative.firstBoundsUs, first)
-                    && (second == null || !raisesPath(alternative.secondBoundsUs, second))) {
+            if (!raisesPath(alternative.firstBounds, first)
+                    && (second == null || !raisesPath(alternative.secondBounds, second))) {
                 return false;
             }
         }
@@ -66,5 +66,5 @@ record Correction(int domain, int[] firstAssumedSrlgs, int[] secondAssumedSrlgs,
 
     /** Lower bounds for each path; null for none. */
     record Alternative(
-            @Nullable LegBounds firstBoundsUs, @Nullable LegBounds secondBoundsUs) {}
+            @Nullable LegBounds firstBounds, @Nullable LegBounds secondBounds) {}
 }

@@ -257,8 +257,8 @@ final class Findings {
         for (Correction correction : corrections) {
             Correction.Alternative alternative = correction.alternatives().get(0);
             if (isSinglePath || correction.isUnconditional()) {
-                result = result.withLowerBounds(correction.domain(), alternative.firstBoundsUs())
-                        .withLowerBounds(correction.domain(), alternative.secondBoundsUs());
+                result = result.withLowerBounds(correction.domain(), alternative.firstBounds())
+                        .withLowerBounds(correction.domain(), alternative.secondBounds());
             }
         }
         return result;

@@ -229,12 +229,12 @@ final class PairSearch {
         }
         int maxQueueSize = queue.size() + correction.alternatives().size();
         for (Alternative alternative : correction.alternatives()) {
-            boolean keepsFirst = !correction.raisesPath(alternative.firstBoundsUs(), node.first);
-            boolean keepsSecond = !correction.raisesPath(alternative.secondBoundsUs(), node.shortestSecond);
+            boolean keepsFirst = !correction.raisesPath(alternative.firstBounds(), node.first);
+            boolean keepsSecond = !correction.raisesPath(alternative.secondBounds(), node.shortestSecond);
             addNode(
-                    node.firstLimits.withLowerBounds(correction.domain(), alternative.firstBoundsUs()),
+                    node.firstLimits.withLowerBounds(correction.domain(), alternative.firstBounds()),
                     keepsFirst ? node.first : null,
-                    node.secondLimits.withLowerBounds(correction.domain(), alternative.secondBoundsUs()),
+                    node.secondLimits.withLowerBounds(correction.domain(), alternative.secondBounds()),
                     keepsSecond ? node.shortestSecond : null);
         }
         branching.failureCount += maxQueueSize - queue.size();

@@ -1,7 +1,6 @@
 package io.bulkhead.allocation;
 
-import com.google.common.primitives.Ints;
-import io.bulkhead.routing.IntSets;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ final class PathConstraints {
         BOUNDS
     }
 
-    static final PathConstraints NONE = new PathConstraints(Kind.END, 0, null, null, IntSets.EMPTY);
+    static final PathConstraints NONE = new PathConstraints(Kind.END, 0, null, null);
 
     final Kind kind;
 
@@ -31,33 +30,44 @@ final class PathConstraints {
     final @Nullable LegBounds bounds;
     final @Nullable PathConstraints next;
 
-    /** Of the whole list. */
-    final int[] avoidedSrlgs;
-
-    private PathConstraints(
-            Kind kind, int value, @Nullable LegBounds bounds, @Nullable PathConstraints next, int[] avoidedSrlgs) {
+    private PathConstraints(Kind kind, int value, @Nullable LegBounds bounds, @Nullable PathConstraints next) {
         this.kind = kind;
         this.value = value;
         this.bounds = bounds;
         this.next = next;
-        this.avoidedSrlgs = avoidedSrlgs;
     }
 
     boolean avoidsDomain(int domain) {
+        return hasNode(Kind.DOMAIN, domain);
+    }
+
+    boolean avoidsSrlg(int srlg) {
+        return hasNode(Kind.SRLG, srlg);
+    }
+
+    private boolean hasNode(Kind nodeKind, int nodeValue) {
         for (PathConstraints node = this; node != null; node = node.next) {
-            if (node.kind == Kind.DOMAIN && node.value == domain) {
+            if (node.kind == nodeKind && node.value == nodeValue) {
                 return true;
             }
         }
         return false;
     }
 
-    boolean avoidsSrlg(int srlg) {
-        return Ints.contains(avoidedSrlgs, srlg);
+    /** Sorted, so that more requests are equal. */
+    int[] listAvoidedSrlgs() {
+        IntArrayList srlgs = new IntArrayList();
+        for (PathConstraints node = this; node != null; node = node.next) {
+            if (node.kind == Kind.SRLG) {
+                srlgs.add(node.value);
+            }
+        }
+        srlgs.unstableSort(null);
+        return srlgs.toIntArray();
     }
 
     PathConstraints withoutLink(int link) {
-        return new PathConstraints(Kind.LINK, link, null, this, avoidedSrlgs);
+        return new PathConstraints(Kind.LINK, link, null, this);
     }
 
     PathConstraints withoutLinks(BitSet links) {
@@ -65,7 +75,7 @@ final class PathConstraints {
     }
 
     PathConstraints withoutDomain(int domain) {
-        return new PathConstraints(Kind.DOMAIN, domain, null, this, avoidedSrlgs);
+        return new PathConstraints(Kind.DOMAIN, domain, null, this);
     }
 
     PathConstraints withoutDomains(BitSet domains) {
@@ -75,26 +85,26 @@ final class PathConstraints {
     private PathConstraints withoutAll(Kind elementKind, BitSet elements) {
         PathConstraints result = this;
         for (int element = elements.nextSetBit(0); element >= 0; element = elements.nextSetBit(element + 1)) {
-            result = new PathConstraints(elementKind, element, null, result, avoidedSrlgs);
+            result = new PathConstraints(elementKind, element, null, result);
         }
         return result;
     }
 
     PathConstraints withoutPortGroup(int directedLink) {
-        return new PathConstraints(Kind.PORT_GROUP, directedLink, null, this, avoidedSrlgs);
+        return new PathConstraints(Kind.PORT_GROUP, directedLink, null, this);
     }
 
     PathConstraints withoutSrlgs(int... srlgs) {
         PathConstraints result = this;
         for (int srlg : srlgs) {
             if (!result.avoidsSrlg(srlg)) {
-                result = new PathConstraints(Kind.SRLG, srlg, null, result, IntSets.add(result.avoidedSrlgs, srlg));
+                result = new PathConstraints(Kind.SRLG, srlg, null, result);
             }
         }
         return result;
     }
 
     PathConstraints withLowerBounds(int domain, @Nullable LegBounds added) {
-        return added == null ? this : new PathConstraints(Kind.BOUNDS, domain, added, this, avoidedSrlgs);
+        return added == null ? this : new PathConstraints(Kind.BOUNDS, domain, added, this);
     }
 }

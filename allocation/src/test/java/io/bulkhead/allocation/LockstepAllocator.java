@@ -1,7 +1,5 @@
 package io.bulkhead.allocation;
 
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
@@ -19,9 +17,11 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +115,9 @@ final class LockstepAllocator implements BlockSearch.Driver<LockstepAllocator.Fl
     /** Returns the number of refused {@code demands} that fit without the new paths of the less urgent ones. It removes those paths. */
     int countInversions(List<Flow> demands) {
         int count = 0;
-        for (List<Flow> ranked : demands.stream().collect(Collectors.groupingBy(flow -> -flow.rank, TreeMap::new, Collectors.toList())).values()) {
+        for (List<Flow> ranked : demands.stream()
+                .collect(Collectors.groupingBy(flow -> -flow.rank, TreeMap::new, Collectors.toList()))
+                .values()) {
             for (Flow flow : listRefused(ranked)) {
                 count += simulation.routeFlow(flow.spec, flow.paths, null).refusal() == null ? 1 : 0;
             }

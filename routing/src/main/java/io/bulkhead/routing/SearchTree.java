@@ -6,9 +6,9 @@ import java.util.Arrays;
  * The labels and the queue of one A* search, reusable without allocation. A cost is a latency plus a multiple of
  * {@link #PENALTY}, so that fewer penalties always win.
  */
-public final class SearchTree {
-    public static final long PENALTY = 1L << 30;
-    public static final int NO_NODE = -1;
+final class SearchTree {
+    static final long PENALTY = 1L << 30;
+    static final int NO_NODE = -1;
 
     /** A queue entry is the estimate above the node, which leaves 13 bits for the penalty count. */
     private static final int NODE_BITS = 20;
@@ -24,7 +24,7 @@ public final class SearchTree {
     private final int[] visitedNodes;
     private int visitedCount;
 
-    public SearchTree(int nodeCount) {
+    SearchTree(int nodeCount) {
         costs = new long[nodeCount];
         Arrays.fill(costs, NO_COST);
         predecessors = new int[nodeCount];
@@ -33,22 +33,22 @@ public final class SearchTree {
     }
 
     /** Returns a tree of at least {@code nodeCount} nodes that all searches on the calling thread share. */
-    public static SearchTree getThreadTree(int nodeCount) {
+    static SearchTree getThreadTree(int nodeCount) {
         if (THREAD_TREE.get().getNodeCount() < nodeCount) {
             THREAD_TREE.set(new SearchTree(nodeCount));
         }
         return THREAD_TREE.get();
     }
 
-    public static int getLatencyUs(long cost) {
+    static int getLatencyUs(long cost) {
         return (int) (cost & (PENALTY - 1));
     }
 
-    public int getNodeCount() {
+    int getNodeCount() {
         return costs.length;
     }
 
-    public void clear() {
+    void clear() {
         for (int index = 0; index < visitedCount; index++) {
             costs[visitedNodes[index]] = NO_COST;
             settled[visitedNodes[index]] = false;
@@ -57,30 +57,30 @@ public final class SearchTree {
         queue.clear();
     }
 
-    public long getCost(int node) {
+    long getCost(int node) {
         return costs[node];
     }
 
     /** Returns the latency of the node's label, or {@link Latency#UNREACHABLE} if it has none. */
-    public int getDistanceUs(int node) {
+    int getDistanceUs(int node) {
         return costs[node] == NO_COST ? Latency.UNREACHABLE : getLatencyUs(costs[node]);
     }
 
-    public boolean hasLabel(int node) {
+    boolean hasLabel(int node) {
         return costs[node] != NO_COST;
     }
 
     /** Gives the node a cost that no label can lower, so that the search tests it only once. */
-    public void excludeNode(int node) {
+    void excludeNode(int node) {
         setLabelWithoutQueueing(node, -1, NO_NODE);
     }
 
-    public int getPredecessor(int node) {
+    int getPredecessor(int node) {
         return predecessors[node];
     }
 
     /** Returns the length of the node's chain of predecessors, which must be nodes. */
-    public int countPredecessors(int node) {
+    int countPredecessors(int node) {
         int count = 0;
         for (int ancestor = predecessors[node]; ancestor != NO_NODE; ancestor = predecessors[ancestor]) {
             count++;
@@ -89,13 +89,13 @@ public final class SearchTree {
     }
 
     /** Gives the node a lower cost. {@code remainingUs} is a consistent lower bound on its latency to the target. */
-    public void setLabel(int node, long cost, int remainingUs, int predecessor) {
+    void setLabel(int node, long cost, int remainingUs, int predecessor) {
         setLabelWithoutQueueing(node, cost, predecessor);
         queue.add((cost + remainingUs) << NODE_BITS | node);
     }
 
     /** Gives a lower cost to a node that the caller expands at once. */
-    public void setLabelWithoutQueueing(int node, long cost, int predecessor) {
+    void setLabelWithoutQueueing(int node, long cost, int predecessor) {
         if (costs[node] == NO_COST) {
             visitedNodes[visitedCount++] = node;
         }
@@ -104,7 +104,7 @@ public final class SearchTree {
     }
 
     /** Settles and returns the node with the least estimate, or returns {@link #NO_NODE}. */
-    public int settleNext() {
+    int settleNext() {
         while (!queue.isEmpty()) {
             int node = (int) (queue.removeMin() & ((1 << NODE_BITS) - 1));
             if (!settled[node]) {
