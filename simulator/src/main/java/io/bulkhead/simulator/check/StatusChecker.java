@@ -1,6 +1,7 @@
 package io.bulkhead.simulator.check;
 
 import static io.bulkhead.simulator.check.Violation.Invariant.TRUE_STATUS;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 
 import com.google.common.collect.Lists;
@@ -14,8 +15,6 @@ import io.bulkhead.simulator.cluster.Operator;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.network.Walk;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +44,8 @@ final class StatusChecker {
     private final Checker checker;
     private final Map<String, Contradictions> contradictionsByFlow = new HashMap<>();
 
-    /** The path versions that a record has shown as too slow. */
-    private final LongSet slowVersions = new LongOpenHashSet();
+    /** By path version: when a record first showed it as too slow. */
+    private final Map<Long, Long> slowTimesMs = new HashMap<>();
 
     private final long maxDelayNs;
 
@@ -99,13 +98,16 @@ final class StatusChecker {
                         && fabric.sumExtraLatenciesNs(walk)
                                 > 1_000L * record.getSpec().getMaxLatencyUs());
         if (!isSlow) {
-            slowVersions.remove(version);
+            slowTimesMs.remove(version);
         } else if (record.getHealth().getCause() == FlowHealth.Cause.LATENCY_EXCEEDED) {
-            slowVersions.add(version);
+            slowTimesMs.putIfAbsent(version, record.getChangedAtMs());
         } else if (record.getState() == FlowState.INSTALLED
-                && record.getHealth().getLevel() == FlowHealth.Level.OK
-                && slowVersions.contains(version)) {
-            throw createViolation(record, "an earlier record showed the latency that its active path still has");
+                && record.getHealth().getLevel() == FlowHealth.Level.OK) {
+            // Just after a move, the finding may still be that of the previous path.
+            Long slowMs = slowTimesMs.remove(version);
+            if (slowMs != null && (record.getChangedAtMs() - slowMs) * MILLISECOND_NS > MAX_PUBLICATION_DELAY_NS) {
+                throw createViolation(record, "an earlier record showed the latency that its active path still has");
+            }
         }
     }
 
