@@ -234,6 +234,7 @@ final class CandidateSearch {
         if (!omitsDomains(view)) {
             return null;
         }
+        Refusal silentSwitchRefusal = null;
         Candidate candidate =
                 findPaths(new AbstractPathFinder(demand, view.getOptimisticView(), hasCapacity), requiredConstraints);
         for (AbstractPath path : candidate == null ? List.<AbstractPath>of() : candidate.paths) {
@@ -241,6 +242,12 @@ final class CandidateSearch {
                 int domain = path.getDomain(leg);
                 if (view.isAvailable(domain) && !view.isFullyAvailable(domain)) {
                     return explainOmittedDomain(domain);
+                }
+                if (view.hasSilentSwitches(domain)) {
+                    silentSwitchRefusal = Refusals.createRefusal(
+                            RefusalReason.DOMAIN_UNAVAILABLE,
+                            "paths may exist through a switch in " + getId(domain)
+                                    + " that does not answer its controller");
                 }
                 if (leg == 0 || leg == path.links.length) {
                     continue;
@@ -257,7 +264,7 @@ final class CandidateSearch {
                 }
             }
         }
-        return null;
+        return silentSwitchRefusal;
     }
 
     /** The corrections depend on the group's paths, so only the advertised costs can show another cause. */

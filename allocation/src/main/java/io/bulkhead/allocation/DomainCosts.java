@@ -14,6 +14,7 @@ import io.bulkhead.routing.PortContract;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A validated advertisement, raised to the floors of the domain's contract.
@@ -57,9 +58,23 @@ public final class DomainCosts {
     /** These are a region's costs without some of its domains. */
     final boolean omitsDomains;
 
+    /** See {@link CostAdvertisement#getAwaitsDomain}. */
+    public final boolean awaitsDomain;
+
+    /** See {@link CostAdvertisement#getWithSilentSwitches}. */
+    final @Nullable DomainCosts withSilentSwitches;
+
     private DomainCosts(
-            int[][] portLatenciesUs, int[] portGroups, Access[] accesses, int[] accessIndexes, boolean omitsDomains) {
+            int[][] portLatenciesUs,
+            int[] portGroups,
+            Access[] accesses,
+            int[] accessIndexes,
+            boolean omitsDomains,
+            boolean awaitsDomain,
+            @Nullable DomainCosts withSilentSwitches) {
         this.omitsDomains = omitsDomains;
+        this.awaitsDomain = awaitsDomain;
+        this.withSilentSwitches = withSilentSwitches;
         this.portLatenciesUs = portLatenciesUs;
         this.portGroups = portGroups;
         this.accesses = accesses;
@@ -97,7 +112,14 @@ public final class DomainCosts {
         }
         return Arrays.deepEquals(latenciesUs, portLatenciesUs)
                 ? this
-                : new DomainCosts(latenciesUs, portGroups, accesses, accessIndexes, omitsDomains);
+                : new DomainCosts(
+                        latenciesUs,
+                        portGroups,
+                        accesses,
+                        accessIndexes,
+                        omitsDomains,
+                        awaitsDomain,
+                        withSilentSwitches == null ? null : withSilentSwitches.restrictTransit(contract));
     }
 
     public boolean omitsDomains() {
@@ -144,12 +166,20 @@ public final class DomainCosts {
                 accessIndexes[endpointIndex] = row;
             }
         }
+        if (advertisement.getWithSilentSwitches().hasWithSilentSwitches()) {
+            throw new InvalidClaimException(MALFORMED, "with_silent_switches is nested");
+        }
+        boolean omitsDomains = advertisement.getOmitsDomains() && topology.isRegion(domain);
         return new DomainCosts(
                 portLatenciesUs,
                 portGroups,
                 accesses,
                 accessIndexes,
-                advertisement.getOmitsDomains() && topology.isRegion(domain));
+                omitsDomains,
+                omitsDomains && advertisement.getAwaitsDomain(),
+                advertisement.hasWithSilentSwitches()
+                        ? parse(topology, domain, advertisement.getWithSilentSwitches())
+                        : null);
     }
 
     private static Access parseAccess(AccessCosts costs, int[] portIndexes, int portCount)
@@ -188,7 +218,9 @@ public final class DomainCosts {
                 new int[portLatenciesUs.length],
                 new Access[] {new Access(portLatenciesUs.length, accessLatencyUs)},
                 new int[topology.getEndpointCount(domain)],
-                false);
+                false,
+                false,
+                null);
     }
 
     /** Parses, in a region, the result of {@link OutsideCosts#compute}. */

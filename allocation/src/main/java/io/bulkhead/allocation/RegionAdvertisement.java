@@ -29,13 +29,20 @@ public final class RegionAdvertisement {
 
     /** {@code barredDomains} carry no transit. The result never has a latency that the group above would reject. */
     public static CostAdvertisement compute(TopologyView view, BitSet barredDomains) {
+        CostAdvertisement.Builder costs = computeCosts(view, barredDomains);
+        TopologyView silentView = view.findViewWithSilentSwitches();
+        return (silentView == null ? costs : costs.setWithSilentSwitches(computeCosts(silentView, barredDomains)))
+                .build();
+    }
+
+    private static CostAdvertisement.Builder computeCosts(TopologyView view, BitSet barredDomains) {
         RegionAdvertisement builder = new RegionAdvertisement(view);
         builder.addPortCosts(barredDomains);
         builder.addAccessCosts();
         boolean omitsDomains = !barredDomains.isEmpty()
                 || view.topology.getInventory().getDomainsList().stream()
                         .anyMatch(child -> !view.isFullyAvailable(child.getNumber()));
-        return builder.advertisement.setOmitsDomains(omitsDomains).build();
+        return builder.advertisement.setOmitsDomains(omitsDomains);
     }
 
     /** Returns the terminals of a region's ports, by the port indexes of its outside domain. */

@@ -117,19 +117,39 @@ public final class TopologyView {
         return new End(domain, 0, access);
     }
 
-    /** Returns this view with every unavailable domain at its best: all its links usable, and no interior latency. */
+    /** Returns this view with every unknown element at its best. An unavailable domain has all its links, and no interior latency. */
     TopologyView getOptimisticView() {
         return optimisticView.get();
     }
 
+    boolean hasSilentSwitches(int domain) {
+        return isAvailable(domain) && getCosts(domain).withSilentSwitches != null;
+    }
+
+    /** Returns the view in which the silent switches answer, or null if there are none. */
+    @Nullable
+    TopologyView findViewWithSilentSwitches() {
+        @Nullable DomainCosts[] bestCosts = listCostsWithSilentSwitches();
+        return Arrays.equals(costs, bestCosts)
+                ? null
+                : new TopologyView(topology, bestCosts, copyUsableLinks(), barredDomains);
+    }
+
+    private @Nullable DomainCosts[] listCostsWithSilentSwitches() {
+        @Nullable DomainCosts[] bestCosts = costs.clone();
+        Arrays.setAll(
+                bestCosts, domain -> hasSilentSwitches(domain) ? getCosts(domain).withSilentSwitches : costs[domain]);
+        return bestCosts;
+    }
+
     private TopologyView createOptimisticView() {
         BitSet links = copyUsableLinks();
-        @Nullable DomainCosts[] bestCosts = costs.clone();
+        @Nullable DomainCosts[] bestCosts = listCostsWithSilentSwitches();
         for (int domain = 0; domain < costs.length; domain++) {
             if (!isFullyAvailable(domain)) {
                 bestCosts[domain] = DomainCosts.createUniformCosts(topology, domain, 0);
             }
-            if (!isAvailable(domain)) {
+            if (!isAvailable(domain) || getCosts(domain).awaitsDomain) {
                 Arrays.stream(topology.exits[domain]).forEach(exit -> links.set(exit >> 1));
             }
         }

@@ -102,6 +102,9 @@ public final class BoundaryFilter {
     }
 
     private CostAdvertisement filterCosts(CostAdvertisement costs) {
+        if (costs.hasWithSilentSwitches()) {
+            addMovedPorts(costs.getWithSilentSwitches());
+        }
         addMovedPorts(costs);
         int[] columns = selectColumns(costs.getPortsList(), this::isRoutable);
         CostAdvertisement.Builder filtered = costs.toBuilder()
@@ -111,6 +114,9 @@ public final class BoundaryFilter {
                 .clearAccessCosts();
         if (costs.getPortGroupsCount() > 0) {
             filtered.clearPortGroups().addAllPortGroups(selectValues(costs.getPortGroupsList(), 0, columns));
+        }
+        if (costs.hasWithSilentSwitches()) {
+            filtered.setWithSilentSwitches(filterCosts(costs.getWithSilentSwitches()));
         }
         for (int row : columns) {
             filtered.addAllPortLatenciesUs(

@@ -69,7 +69,6 @@ class BystanderTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void absentDomainDelaysNoUpdateThroughANewLeaderOfItsRegion() {
         assertThat(measureMsAfterFailover(REGION, true))
                 .isLessThan(measureMsAfterFailover(REGION, false) + TOLERANCE_MS);
@@ -97,9 +96,10 @@ class BystanderTest {
         if (isDomainAbsent) {
             fixture.cluster.getGroup("x").injectFault(Group.Fault.KILL, 60_000 * MS, true);
         }
-        fixture.cluster
-                .getGroup(regionIds.getOrDefault("x", Network.PARENT_GROUP))
-                .injectFault(Group.Fault.KILL, 500 * MS, true);
+        Group group = fixture.cluster.getGroup(regionIds.getOrDefault("x", Network.PARENT_GROUP));
+        group.injectFault(Group.Fault.KILL, 500 * MS, true);
+        // The election takes a random time of up to 400 ms, which is more than the tolerance.
+        fixture.measureMsUntil(group::hasReachableLeader);
         return measureInstallationMs(fixture, regionIds.isEmpty() ? "e" : "h");
     }
 

@@ -10,6 +10,7 @@ import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Conditions;
+import io.bulkhead.simulator.runtime.Host;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,12 +18,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RefusalReasonTest {
     /** The new leader's tokens reach its neighbour, while its region gets no Hello. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void failoverOfADomainInARegionGivesNoFlowTheReasonNoPath() {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST, Map.of("a", "west", "b", "west", "c", "east", "d", "east"), "200 a b c d");
@@ -48,6 +49,43 @@ class RefusalReasonTest {
 
         assertThat(reasons).doesNotContain(RefusalReason.NO_PATH);
         assertThat(flows).allMatch(fixture::isForwarding);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void silentSwitchIsNotDown(boolean hasRegions) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, hasRegions ? Map.of("c", "east", "d", "east") : Map.of(), "200 a c d", "200 c e");
+        Host silent = fixture.fabric.getDomainSwitches("d").get(1).getHost();
+        silent.closeConnections();
+        fixture.runForMs(5);
+        silent.setIsolated(true);
+        fixture.runForMs(1_000);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "d"), 0);
+        FlowSpec tooFast = fixture.putFlow(fixture.createFlow("a", "e").setMaxLatencyUs(550), 2_000);
+
+        assertThat(fixture.getRecord(flow).getRefusal().getReason()).isEqualTo(RefusalReason.DOMAIN_UNAVAILABLE);
+        assertThat(fixture.getRecord(tooFast).getRefusal().getReason()).isEqualTo(RefusalReason.LATENCY_BOUND);
+        silent.setIsolated(false);
+        fixture.runForMs(6_000);
+        assertThat(fixture.isForwarding(flow)).isTrue();
+    }
+
+    @Test
+    void newLeaderOfARegionRefusesNoFlowThatNeedsALateDomain() {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("c", "east", "d", "east"), "200 a c d");
+        fixture.cluster.getGroup("d").injectFault(Group.Fault.PAUSE, 1_200 * ChainFixture.MS, true);
+        fixture.cluster.getGroup("east").injectFault(Group.Fault.KILL, 500 * ChainFixture.MS, true);
+        fixture.runForMs(600);
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "c"), 0);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "d"), 0);
+
+        fixture.measureMsUntil(() -> fixture.isForwarding(bystander));
+        assertThat(fixture.isForwarding(flow)).isFalse();
+        fixture.measureMsUntil(
+                () -> fixture.isForwarding(flow) || fixture.getRecord(flow).getState() == FlowState.REFUSED);
+
+        assertThat(fixture.isForwarding(flow)).isTrue();
     }
 
     @Test

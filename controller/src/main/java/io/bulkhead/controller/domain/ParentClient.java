@@ -226,7 +226,7 @@ final class ParentClient implements Uplink.Child {
 
     private void addNetworkChanges(Report.Builder report) {
         isNetworkChanged = false;
-        CostAdvertisement costs = context.interior.router.computeAdvertisement();
+        CostAdvertisement costs = context.interior.computeAdvertisement();
         if (!Objects.equals(costs, reportedCosts)) {
             reportedCosts = costs;
             report.setCosts(costs);

@@ -448,6 +448,18 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
                 && nowNs - firstSessionNs >= environment.getSettings().deadlineNs() / 20;
     }
 
+    /** Returns whether a region may answer its parent. In the warm-up, it needs a child, and all but one or a quarter of them. */
+    boolean mayDescribeChildren(long nowNs) {
+        if (!isWarmingUp(nowNs)) {
+            return true;
+        }
+        int childCount = children.getAll().size();
+        long absentCount = children.getAll().stream()
+                .filter(child -> child.getSession() == null)
+                .count();
+        return mayStartUpdates(nowNs) && absentCount < childCount && absentCount <= Math.max(1, childCount / 4);
+    }
+
     void checkLags(Deadlines deadlines, long nowNs) {
         for (Child child : children.getAll()) {
             long lagNs = child.getSession() == null ? 0 : deadlines.getLagNs(child.getSession(), nowNs);

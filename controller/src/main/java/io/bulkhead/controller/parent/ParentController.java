@@ -243,7 +243,7 @@ public final class ParentController implements Controller {
         boolean hasMore = engine.advanceFlows(
                 !isStepUrgent && childSessions.mayStartUpdates(nowNs), childSessions.isWarmingUp(nowNs), nowNs);
         if (region != null) {
-            region.serveParent(childSessions.isWarmingUp(nowNs), nowNs);
+            hasMore |= region.serveParent(childSessions.mayDescribeChildren(nowNs), nowNs);
         }
 
         operations.advanceDryRuns(nowNs);

@@ -8,6 +8,7 @@ import io.bulkhead.controller.parent.ReportHandler;
 import io.bulkhead.controller.parent.api.OverviewBuilder;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.DecisionLog;
+import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.detection.FindingTracker;
 import io.bulkhead.controller.parent.detection.LossAttribution;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
@@ -183,7 +184,11 @@ public final class Region implements Uplink.Child {
         }
         commands.getAssignmentsList().forEach(flows::assignFlow);
         if (commands.hasUnreadKbps()) {
-            context.engine().recovery.setReadAwaited(commands.getUnreadKbps() > 0 || commands.getAwaitsRead());
+            boolean isReadAwaited = commands.getUnreadKbps() > 0 || commands.getAwaitsRead();
+            context.engine().recovery.setReadAwaited(isReadAwaited);
+            if (isReadAwaited) {
+                requestReads();
+            }
         }
         losses.applyCommands(commands, nowNs);
         commands.getRemovedFlowsList().forEach(flows::removeFlow);
@@ -218,6 +223,16 @@ public final class Region implements Uplink.Child {
         }
     }
 
+    /** A region below has not said that it has read a late domain, unless it was asked to. */
+    private void requestReads() {
+        for (Child child : context.children().getAll()) {
+            Session session = child.getSession();
+            if (child.isRegion && session != null && !child.unread.isFullyRead()) {
+                session.getOutbox().setUnreadKbps(0).setAwaitsRead(true);
+            }
+        }
+    }
+
     private void setOutsideCosts(CostAdvertisement costs) {
         try {
             context.network().setOutsideCosts(DomainCosts.parseOutsideCosts(context.topology(), costs));
@@ -226,10 +241,10 @@ public final class Region implements Uplink.Child {
         }
     }
 
-    /** Runs after the parent's own planner, and before the step's messages to the children are sent. */
-    public void serveParent(boolean isWarmingUp, long nowNs) {
+    /** Runs after the parent's own planner, and before the step's messages to the children are sent. Returns whether searches remain. */
+    public boolean serveParent(boolean maySendHello, long nowNs) {
         flows.reviewFlows(nowNs);
-        planner.advanceRequests(nowNs);
+        boolean hasMore = planner.advanceRequests(nowNs);
         ParentSession session = uplink.findOpenSession();
         if (session != null) {
             acknowledgements.advance(session, nowNs);
@@ -243,14 +258,15 @@ public final class Region implements Uplink.Child {
             operationRelay.addDrainedLegs(false, nowNs);
             findingRelay.addFindings(false, nowNs);
             sendReportIfDue(session, nowNs);
-            return;
+            return hasMore;
         }
         // Hello has all that is still true of these events.
         report.clear();
-        if (!isWarmingUp) {
+        if (maySendHello) {
             uplink.synchronizeSession();
         }
         uplink.sendHelloIfDue(nowNs);
+        return hasMore;
     }
 
     private void sendReportIfDue(ParentSession session, long nowNs) {

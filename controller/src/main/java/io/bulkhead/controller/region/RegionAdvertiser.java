@@ -35,7 +35,11 @@ final class RegionAdvertiser {
 
     /** All that the costs and the answers to Reserves depend on, but capacity. Views are compared by identity. */
     private record Basis(
-            TopologyView view, BitSet barredDomains, BitSet lastResorts, Map<Integer, DomainCosts> retainedCosts) {}
+            TopologyView view,
+            BitSet barredDomains,
+            BitSet lastResorts,
+            Map<Integer, DomainCosts> retainedCosts,
+            boolean awaitsDomain) {}
 
     private final RegionContext context;
 
@@ -106,7 +110,9 @@ final class RegionAdvertiser {
                 context.network().getView(),
                 context.network().addDrainedDomains(context.trust().getExcludedDomains()),
                 context.trust().getLastResorts(),
-                retainedCosts);
+                retainedCosts,
+                context.children().getAll().stream()
+                        .anyMatch(child -> context.network().isJoining(child, nowNs)));
     }
 
     private void addCosts(Basis present) {
@@ -117,10 +123,11 @@ final class RegionAdvertiser {
         // Equal costs are sent too: they make the parent retry its refused flows.
         CostAdvertisement costs = RegionAdvertisement.compute(view, present.barredDomains());
         report.editAwaited()
-                .setCosts(
-                        present.lastResorts().isEmpty()
-                                ? costs
-                                : costs.toBuilder().setOmitsDomains(true).build());
+                .setCosts(costs.toBuilder()
+                        .setOmitsDomains(costs.getOmitsDomains()
+                                || !present.lastResorts().isEmpty()
+                                || present.awaitsDomain())
+                        .setAwaitsDomain(present.awaitsDomain()));
     }
 
     private void addAlarms(long nowNs) {

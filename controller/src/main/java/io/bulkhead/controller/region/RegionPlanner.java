@@ -245,8 +245,8 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
         }
         Flow flow = context.flows().findByKey(request.reserve.getFlowKey());
         boolean isBlocked = (flow != null && flow.isAwaitingIngress())
-                || isFailingOver(request.resolved.getSourceDomain(), nowNs)
-                || isFailingOver(request.resolved.getDestinationDomain(), nowNs);
+                || isJoining(request.resolved.getSourceDomain(), nowNs)
+                || isJoining(request.resolved.getDestinationDomain(), nowNs);
         return !isBlocked
                 || nowNs - request.receivedNs
                         > context.environment().getSettings().failoverGraceNs();
@@ -264,9 +264,9 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
                         .anyMatch(source -> source == null || !recovery.hasAdoptedFlows(source));
     }
 
-    private boolean isFailingOver(int domain, long nowNs) {
+    private boolean isJoining(int domain, long nowNs) {
         return domain != context.topology().getOutsideDomain()
-                && context.children().getChild(domain).isFailingOver(nowNs);
+                && context.network().isJoining(context.children().getChild(domain), nowNs);
     }
 
     @Override

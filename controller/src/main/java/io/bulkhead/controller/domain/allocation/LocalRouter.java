@@ -73,12 +73,13 @@ public final class LocalRouter {
 
     /** Queues the flows that a release has given room, and those whose holds no more urgent demand contests any longer. */
     public void wakeFlows() {
-        if (interior.getReleaseCount() != reviewedReleaseCount
-                || displacedTraffic.getChangeCount() != reviewedDemandChangeCount) {
-            queue.releaseHolds(hold -> !isContested(Objects.requireNonNull(hold.localFlow), hold.legs, 0));
-            queue.wakeRefusedFlows();
-            reviewedReleaseCount = interior.getReleaseCount();
+        if (displacedTraffic.getChangeCount() != reviewedDemandChangeCount) {
             reviewedDemandChangeCount = displacedTraffic.getChangeCount();
+            queue.releaseHolds(hold -> !isContested(Objects.requireNonNull(hold.localFlow), hold.legs, 0));
+        }
+        if (interior.getReleaseCount() != reviewedReleaseCount) {
+            reviewedReleaseCount = interior.getReleaseCount();
+            queue.wakeRefusedFlows();
         }
     }
 

@@ -7,6 +7,7 @@ import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.routing.CapacityLedger;
 import io.bulkhead.routing.InteriorGraph;
@@ -200,6 +201,27 @@ public final class Interior {
             isImproved |= target.setLinkUsable(link.getNumber(), isUsable) && isUsable;
         }
         return isImproved;
+    }
+
+    public CostAdvertisement computeAdvertisement() {
+        CostAdvertisement costs = router.computeAdvertisement();
+        if (network.areAllSwitchesReady()) {
+            return costs;
+        }
+        InteriorRouter optimistic = new InteriorRouter(graph);
+        for (SwitchEntry entry : inventory.getSwitchesList()) {
+            optimistic.setSwitchUsable(
+                    entry.getNumber(),
+                    !network.isSwitchDead(entry.getNumber()) && !drainedSwitches.get(entry.getNumber()));
+        }
+        for (InteriorLink link : inventory.getLinksList()) {
+            optimistic.setLinkUsable(
+                    link.getNumber(), !network.isLinkDown(link.getNumber()) && !drainedLinks.get(link.getNumber()));
+        }
+        CostAdvertisement optimisticCosts = optimistic.computeAdvertisement();
+        return optimisticCosts.equals(costs)
+                ? costs
+                : costs.toBuilder().setWithSilentSwitches(optimisticCosts).build();
     }
 
     /** Returns whether {@code leg} is known to drop packets. */

@@ -13,6 +13,7 @@ import io.bulkhead.routing.InvalidClaimException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the children say of their ports and costs, cross-checked, and the view of it that searches use. */
@@ -35,6 +36,9 @@ public final class AbstractNetwork {
     private static final String CHURN_EVIDENCE = "churn";
 
     /** One domain's claims that have not reached the view yet. */
+    /** The neighbours of a new leader report its tokens within this time. */
+    private static final long LINK_CONFIRMATION_NS = 250 * Timing.MS;
+
     private static final class Claims {
         final TokenBucket changeLimit;
 
@@ -45,6 +49,9 @@ public final class AbstractNetwork {
         long appliedNs;
         long advertisedNs;
         boolean hasPortChanges;
+
+        /** The time of the first advertisement of its session. */
+        long joinedNs;
 
         @Nullable
         DomainCosts stableCosts;
@@ -216,6 +223,9 @@ public final class AbstractNetwork {
         if (nowNs - pending.advertisedNs >= STABLE_COSTS_NS && costs[child.number] != null) {
             pending.stableCosts = costs[child.number];
         }
+        if (costs[child.number] == null && pending.advertisement == null) {
+            pending.joinedNs = nowNs;
+        }
         pending.advertisedNs = nowNs;
         pending.advertisement = advertisement;
         if (!pending.churnLimit.tryAcquire(nowNs)) {
@@ -277,6 +287,27 @@ public final class AbstractNetwork {
             pending.advertisement = null;
         }
         view = null;
+    }
+
+    /** Returns whether the child is unknown only for the moment: it, or a domain in it, is electing a leader or confirming its links. */
+    public boolean isJoining(Child child, long nowNs) {
+        DomainCosts childCosts = costs[child.number];
+        if (child.getSession() == null) {
+            return child.isFailingOver(nowNs);
+        }
+        return (childCosts != null && childCosts.awaitsDomain)
+                || (nowNs - claims[child.number].joinedNs < LINK_CONFIRMATION_NS
+                        && (childCosts == null || hasUnconfirmedLink(child)));
+    }
+
+    /** A link to an absent neighbour does not count. */
+    private boolean hasUnconfirmedLink(Child child) {
+        return IntStream.range(0, topology.getLinkCount())
+                .anyMatch(link -> topology.findExit(child.number, link) >= 0
+                        && !topology.isOuterLink(link)
+                        && isAvailable(topology.getFromDomain(2 * link))
+                        && isAvailable(topology.getToDomain(2 * link))
+                        && getLinkState(link) == LinkStatus.State.UNCONFIRMED);
     }
 
     /** Returns whether a new path may take the boundary link. */

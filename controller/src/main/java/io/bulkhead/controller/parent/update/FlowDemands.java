@@ -165,7 +165,8 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
             return isWarmingUp || (endDomain != null && endDomain.isFailingOver(nowNs));
         }
         boolean needsAbsentChild = refusal.getReason() == RefusalReason.DOMAIN_UNAVAILABLE
-                && parent.children().getAll().stream().anyMatch(child -> child.isFailingOver(nowNs));
+                && parent.children().getAll().stream()
+                        .anyMatch(child -> parent.network().isJoining(child, nowNs));
         // A liar can fail over again and again.
         return nowNs - FlowTask.of(demand.flow).demandedNs < context.settings.deadlineNs()
                 && (needsAbsentChild || nowNs < linksConfirmedNs);
