@@ -20,8 +20,7 @@ The first version of this fix compared the times of evidence too. A region's rep
 second model-made tester got a false conflict for every release of a domain in a region. Selecting such a domain also filtered
 the table by it, which the API rejects. The comparison now omits the times, and the table drops a filter that is rejected.
 
-**Remaining limit.** The API has no conditional release, so evidence that arrives in the round trip between the console's read
-and its request is still cleared unseen.
+The comparison has since become [a condition of the API](credentials-and-copies.md#naming-the-subject).
 
 **Cost.** None measured.
 

@@ -36,7 +36,7 @@ The stress script kept every flow in 5 of 5 runs. The one with a paused survivor
 
 **Cost.** A liar that answers with a tip that it does not serve now blocks a forced recovery, and must be stopped or replaced.
 
-**Limits.** The command cannot count what a silent disk has, so it only names that replica. A Raft group asks for no confirmation, and the returning replica keeps
+**Limits.** The command cannot count what a silent disk has, so it only names that replica. A Raft group asks only if both present disks are empty or one is restored, and the returning replica keeps
 its lost entries in `corrupt/`. An *old* disk does not know that it is one, and does not count as lost.
 
 ## The three waits that remain

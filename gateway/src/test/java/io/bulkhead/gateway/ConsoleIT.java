@@ -446,7 +446,7 @@ class ConsoleIT extends GatewayTestBase {
     }
 
     @Test
-    void releasesDomainWhoseRegionReportsAnotherTimeForEvidence() {
+    void releasesDomainWhoseEvidenceIsUnchanged() {
         cluster.parent.updateOverview(overview -> overview.getDomainsBuilder(1)
                 .setState(TrustState.QUARANTINED)
                 .addEvidenceBuilder()
@@ -454,8 +454,7 @@ class ConsoleIT extends GatewayTestBase {
         signIn(ADMIN_TOKEN);
         selectMapElement("domain:core");
         clickButton("Release");
-        cluster.parent.updateOverview(
-                overview -> overview.getDomainsBuilder(1).getEvidenceBuilder(0).setObservedAtMs(3));
+        cluster.parent.updateOverview(overview -> overview.getDomainsBuilder(1).setDecisionRevision(3));
 
         findElement("dialog .primary").click();
 

@@ -223,6 +223,11 @@ final class ElectionMonitor {
         if (isAnswerPending || states.size() + 1 < majority || (proven && states.size() == clients.size())) {
             return;
         }
+        if (states.size() < clients.size() && !hasSkippedTerms && needsConfirmation(states)) {
+            LOGGER.warn("The absent replica may have the only copy of writes, so force-recovery needs --yes");
+            directory.getMarkers().withdrawPermission();
+            return;
+        }
         if (!hasSkippedTerms) {
             hasSkippedTerms = true;
             adoptHighestTerm(poller.getStates(startNs).values());
@@ -231,6 +236,14 @@ final class ElectionMonitor {
         }
         states.add(getOwnState());
         gate.setBounds(states);
+    }
+
+    /** Returns whether the present disks are known to lack all that was written since the group's start or its backup. */
+    private boolean needsConfirmation(List<PeerState> peerStates) {
+        boolean areAllEmpty = getLastEntry().equals(PeerState.EMPTY_LOG)
+                && peerStates.stream().allMatch(state -> state.lastEntry().equals(PeerState.EMPTY_LOG));
+        return (areAllEmpty || directory.isRestored())
+                && directory.getMarkers().readPermission() != RecoveryMarkers.Permission.CONFIRMED;
     }
 
     private void reportDisks(Map<String, PeerState> reachable) throws IOException {

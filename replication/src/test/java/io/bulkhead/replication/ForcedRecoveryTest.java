@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recoveries that give up writes, and the return of the replica that has those. */
 class ForcedRecoveryTest extends GroupFixture {
@@ -130,6 +131,34 @@ class ForcedRecoveryTest extends GroupFixture {
         group.startAll();
 
         assertThat(group.awaitTermAfter(0).getValues()).isEqualTo(group.getCommittedValues());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyDisksProceedWithoutTheOnlyCopyOnlyIfConfirmed(boolean isConfirmed) throws Exception {
+        group.startAll();
+        group.commitValues(5);
+        List<TestReplica> emptied = group.getOthers(group.awaitLeader());
+        group.stopAll();
+        for (TestReplica replica : emptied) {
+            replica.eraseDisk();
+        }
+
+        startForced(emptied.toArray(TestReplica[]::new));
+
+        for (TestReplica replica : emptied) {
+            RecoveryMarkers markers = new RecoveryMarkers(replica.getDirectory());
+            waitUntil(() -> markers.readPermission() == RecoveryMarkers.Permission.NONE);
+            assertThat(markers.readReport()).contains("does not answer");
+        }
+        if (isConfirmed) {
+            for (TestReplica replica : emptied) {
+                new RecoveryMarkers(replica.getDirectory()).forceRecovery(true);
+            }
+        } else {
+            group.startAll();
+        }
+        assertThat(group.awaitTermAfter(0).getValues()).hasSize(isConfirmed ? 0 : 5);
     }
 
     private void startForced(TestReplica... replicas) throws Exception {

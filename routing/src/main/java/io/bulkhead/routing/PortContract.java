@@ -33,6 +33,10 @@ public final class PortContract {
         return coveredPorts.get(entryIndex) && coveredPorts.get(exitIndex);
     }
 
+    public boolean isComplete() {
+        return coveredPorts.cardinality() == portCount;
+    }
+
     public int getFloorUs(int entryIndex, int exitIndex) {
         return floorsUs[entryIndex * portCount + exitIndex];
     }

@@ -43,6 +43,31 @@ class ConditionalReleaseTest {
         assertThat(fetchStatus(fixture).getState()).isEqualTo(TrustState.HEALTHY);
     }
 
+    /** The top group shows a quarantine before the region has reported it, which must cause no false conflict. */
+    @Test
+    void reportOfTheRegionKeepsTheRevisionOfAQuarantine() {
+        ChainFixture fixture = createFixture("a=west b=east");
+        List<LeaderMessage> replies = new ArrayList<>();
+        fixture.cluster
+                .getOperator()
+                .sendRequest(
+                        GatewayMessage.newBuilder()
+                                .setSetQuarantine(SetQuarantine.newBuilder()
+                                        .setDomain("a")
+                                        .setQuarantined(true)
+                                        .setReason("test")),
+                        replies::add);
+        while (replies.isEmpty()) {
+            fixture.runForMs(1);
+        }
+
+        DomainStatus unreported = fetchStatus(fixture);
+
+        assertThat(unreported.getState()).isEqualTo(TrustState.QUARANTINED);
+        assertThat(DomainRevisions.computeRevision(fetchStatus(fixture)))
+                .isEqualTo(DomainRevisions.computeRevision(unreported));
+    }
+
     /** The top group shows a region's last report, so only the region can notice what came later. */
     @Test
     void regionIgnoresAReleaseThatPrecedesItsEvidence() {

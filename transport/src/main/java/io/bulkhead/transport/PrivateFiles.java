@@ -43,14 +43,14 @@ public final class PrivateFiles {
         syncPath(directory);
     }
 
-    /** Gives {@code root} and all below it to the owner of its directory, whose process could not read the superuser's files. */
+    /** Gives each of the superuser's files in {@code root} to the owner of its directory, whose process could not read it. */
     public static void inheritOwner(Path root) throws IOException {
-        UserPrincipal owner = Files.getOwner(root.toAbsolutePath().resolveSibling(""));
-        try (Stream<Path> paths = Files.walk(root)) {
+        try (Stream<Path> paths = Files.walk(root.toRealPath())) {
             for (Path path : paths.toList()) {
                 FileOwnerAttributeView view =
                         Files.getFileAttributeView(path, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS);
-                if (!view.getOwner().equals(owner)) {
+                UserPrincipal owner = Files.getOwner(path.resolveSibling(""));
+                if (view.getOwner().getName().equals("root") && !view.getOwner().equals(owner)) {
                     view.setOwner(owner);
                 }
             }

@@ -75,9 +75,7 @@ public final class ReplicaCommand {
             description = "Lets a recovering replica proceed without its absent peer, or after several were replaced."
                     + " It keeps all that the answering replicas have. Writes that only the absent peer has are lost.")
     void forceRecovery(
-            @Option(
-                            names = "--yes",
-                            description = "In the parent: proceed although two other disks have lost their data.")
+            @Option(names = "--yes", description = "Proceed although the answering replicas have lost data.")
                     boolean isConfirmed,
             @Parameters(paramLabel = "DIRECTORY", description = "The running replica's directory.") Path directory)
             throws IOException, InterruptedException {
@@ -98,7 +96,7 @@ public final class ReplicaCommand {
         markers.readReport().lines().forEach(output::println);
         if (isRefused) {
             throw new IOException(
-                    "two replicas have lost their data, so the one that does not answer may have the only copy of"
+                    "the answering replicas have lost data, so the one that does not answer may have the only copy of"
                             + " acknowledged requests. Start it, or repeat the command with --yes to discard them");
         }
         output.println(name + " is still recovering, and proceeds once it has all that the answering replicas have."

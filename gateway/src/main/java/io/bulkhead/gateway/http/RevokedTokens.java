@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,11 +31,14 @@ import org.slf4j.LoggerFactory;
 public final class RevokedTokens {
     private static final Logger LOG = LoggerFactory.getLogger(RevokedTokens.class);
 
+    private record Registration(long term, long fileId) {}
+
     private final Path file;
     private final String gatewayName;
     private final ParentLink parent;
     private final Map<ByteString, TokenRecord> tokensByHash = new LinkedHashMap<>();
     private final Set<ByteString> pendingHashes = new HashSet<>();
+    private @Nullable Registration sentRegistration;
     private long fileId;
     private int savedCount;
 
@@ -94,10 +98,15 @@ public final class RevokedTokens {
         boolean isRegistered =
                 Long.valueOf(fileId).equals(registry.getFileIdsMap().get(gatewayName))
                         && !registry.getAwaitedGatewaysList().contains(gatewayName);
-        if (!isRegistered) {
+        // Once in a term, or two processes with one name would replace each other's ID without end.
+        Registration registration = new Registration(parent.getTerm(), fileId);
+        if (!isRegistered && !registration.equals(sentRegistration)) {
+            sentRegistration = registration;
             parent.sendRequest(GatewayMessage.newBuilder()
-                    .setRegisterGateway(
-                            RegisterGateway.newBuilder().setName(gatewayName).setFileId(fileId)));
+                            .setRegisterGateway(RegisterGateway.newBuilder()
+                                    .setName(gatewayName)
+                                    .setFileId(fileId)))
+                    .onFailure(unused -> sentRegistration = null);
         }
     }
 

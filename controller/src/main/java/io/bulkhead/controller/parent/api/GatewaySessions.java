@@ -6,8 +6,6 @@ import io.bulkhead.controller.parent.access.AccessServices;
 import io.bulkhead.controller.parent.operations.Operations;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.DomainEntry;
-import io.bulkhead.model.network.Contracts;
-import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.GatewayMessage;
@@ -38,7 +36,6 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
     private final Supplier<Overview> overviews;
     private final Consumer<SetQuarantine> quarantines;
     private final AccessServices access;
-    private final List<Alarm> contractAlarms;
     private final Set<Connection<LeaderMessage>> connections = new LinkedHashSet<>();
 
     public GatewaySessions(
@@ -59,14 +56,6 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
         this.overviews = overviews;
         this.quarantines = quarantines;
         term = environment.getLog().getTerm();
-        contractAlarms = Contracts.listUncoveredChildren(topology.getInventory()).stream()
-                .map(id -> Alarm.newBuilder()
-                        .setKind("contract_missing")
-                        .setSubject(id)
-                        .setDetail(
-                                "its ports without a contract get no new transit; run 'bulkhead upgrade' or 'bulkhead network apply'")
-                        .build())
-                .toList();
         access = new AccessServices(
                 store,
                 topology.getInventory().getAuditLogMib(),
@@ -150,10 +139,7 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
     }
 
     private Overview createOverview() {
-        return overviews.get().toBuilder()
-                .addAllAlarms(access.listConditions())
-                .addAllAlarms(contractAlarms)
-                .build();
+        return overviews.get().toBuilder().addAllAlarms(access.listConditions()).build();
     }
 
     private Outcome setQuarantine(SetQuarantine request) {

@@ -78,6 +78,13 @@ public final class OverviewBuilder {
                     .setDrained(drainedDomains.get(child.number)));
             addDomainAlarms(alarms, child, status);
             correctQuarantineAlarms(alarms, child);
+            if (!topology.getContract(child.number).isComplete()) {
+                addAlarm(
+                        alarms,
+                        "contract_missing",
+                        child.id,
+                        "its ports without a contract get no new transit; run 'bulkhead upgrade' or 'bulkhead network apply'");
+            }
             addMembers(overview, child);
         }
         for (BoundaryLink link : topology.getInventory().getBoundaryLinksList()) {
