@@ -5,6 +5,7 @@ import io.bulkhead.openflow.DataPlane;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every call on, so that a {@link DomainWrapper} overrides only those that it alters. */
@@ -134,6 +135,11 @@ public class ForwardingDataPlane implements DataPlane {
     @Override
     public void readRuleCounts(int switchNumber, Consumer<List<RuleCount>> onRead) {
         delegate.readRuleCounts(switchNumber, onRead);
+    }
+
+    @Override
+    public void readFlowlessCount(int switchNumber, LongConsumer onRead) {
+        delegate.readFlowlessCount(switchNumber, onRead);
     }
 
     @Override

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -192,8 +193,14 @@ public interface DataPlane {
      */
     void readRuleCounts(int switchNumber, Consumer<List<RuleCount>> onRead);
 
-    /** The packets that have passed a rule's meter. The count may restart at any time. */
-    record RuleCount(RuleId id, long packetCount) {}
+    /** The packets that have passed a rule's meter, and those that it has dropped. The counts may restart at any time. */
+    record RuleCount(RuleId id, long packetCount, long droppedCount) {}
+
+    /**
+     * Passes to {@code onRead} an upper bound of the packets from a switch's access ports that its tables have seen, and that
+     * belong to no flow; never, if the switch does not count them.
+     */
+    void readFlowlessCount(int switchNumber, LongConsumer onRead);
 
     /**
      * The packet and byte counts of one port. A count that the switch does not keep is negative.

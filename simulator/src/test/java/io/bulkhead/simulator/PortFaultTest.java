@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
@@ -24,6 +25,7 @@ import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.softswitch.core.Port;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -243,7 +245,7 @@ class PortFaultTest {
         List<PathRecord> paths = fixture.getRecord(flow).getPathsList();
         boolean isAccess = link.equals("access");
 
-        (isAccess ? getAccessPort(fixture, flow.getSource()) : getReceivingPort(fixture, link)).addReceiveDrop();
+        (isAccess ? getAccessPort(fixture, flow.getSource()) : getReceivingPort(fixture, link)).addReceiveDrop(true);
         fixture.runForMs(13_000);
 
         assertHealth(fixture, flow, Level.DEGRADED, Cause.FRAMES_DROPPED);
@@ -258,12 +260,57 @@ class PortFaultTest {
         assertThat(fixture.getRecord(flow).getPathsList()).isEqualTo(paths);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2_000})
+    void framesThatAnAccessPortDropsWithoutCountingThemShow(int counterAgeMs) {
+        ChainFixture fixture = new ChainFixture(withCounterAge(counterAgeMs), ONE_PATH);
+        FlowSpec flow = fixture.startFlow("a", "e");
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e").setSource(ChainFixture.TWIN_ENDPOINT), 300);
+        fixture.startTraffic(bystander);
+
+        fixture.repeatTask(20, () -> getAccessPort(fixture, flow.getSource()).addReceiveDrop(false));
+        fixture.runForMs(70_000);
+
+        assertHealth(fixture, flow, Level.DEGRADED, Cause.FRAMES_DROPPED);
+        assertHealth(fixture, bystander, Level.OK, Cause.NONE);
+        assertThat(listAlarmKinds(fixture)).containsExactly("access_port_dropping_frames");
+    }
+
+    /** An IPv6 frame, a tagged one, and an IPv4 frame of no flow. */
+    @ParameterizedTest
+    @CsvSource({"86dd, 0", "8100, 2000", "0800, 2000"})
+    void framesThatNoFlowAdmitsAreNoFaultOfThePort(String etherType, int counterAgeMs) {
+        ChainFixture fixture = new ChainFixture(withCounterAge(counterAgeMs), ONE_PATH);
+        FlowSpec flow = fixture.startFlow("a", "e");
+        Endpoint source = fixture.fabric.getNetwork().getEndpoint(flow.getSource());
+        byte[] frame = HexFormat.of().parseHex("00".repeat(12) + etherType + "00".repeat(50));
+
+        fixture.repeatTask(10, () -> fixture.fabric.injectFrame(source, frame.clone()));
+        for (int count = 0; count < 15; count++) {
+            fixture.runForMs(10_000);
+            assertThat(listAlarmKinds(fixture)).isEmpty();
+        }
+    }
+
+    private static Conditions withCounterAge(int counterAgeMs) {
+        Conditions fast = Conditions.FAST;
+        return new Conditions(
+                MS,
+                40 * MS,
+                fast.maxCommitNs(),
+                fast.maxWorkerDelayNs(),
+                0,
+                counterAgeMs,
+                fast.settings(),
+                DomainSettings.DEFAULTS);
+    }
+
     @Test
     void dropsDuringAnOutageAreNoFault() {
         ChainFixture fixture = new ChainFixture(ONE_PATH);
         fixture.cutLink("b");
         fixture.runForMs(500);
-        getReceivingPort(fixture, "b").addReceiveDrop();
+        getReceivingPort(fixture, "b").addReceiveDrop(true);
         fixture.repairLink("b");
 
         fixture.runForMs(25_000);

@@ -170,12 +170,11 @@ public final class DomainController implements Controller {
         }
         context.pipeline.submitDueChanges(nowNs);
         plans.reviewPlans(nowNs);
-        legCounters.advanceRounds(nowNs);
-        context.linkVerifier.advanceRounds(
-                nowNs,
-                hasCommands
-                        || nowNs - failedAtNs < context.settings.stormDurationNs()
-                        || !context.pipeline.isIdle(nowNs));
+        boolean isBusy = hasCommands
+                || nowNs - failedAtNs < context.settings.stormDurationNs()
+                || !context.pipeline.isIdle(nowNs);
+        legCounters.advanceRounds(nowNs, isBusy);
+        context.linkVerifier.advanceRounds(nowNs, isBusy);
         return hasCommands || context.routes.hasNewFailure() || localRouter.hasWork() || hasUntestedConditions;
     }
 

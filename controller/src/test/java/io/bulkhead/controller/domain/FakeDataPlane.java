@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Records the desired state, and confirms flushes only on request. */
@@ -163,6 +164,9 @@ final class FakeDataPlane implements DataPlane {
 
     @Override
     public void readRuleCounts(int switchNumber, Consumer<List<RuleCount>> onRead) {}
+
+    @Override
+    public void readFlowlessCount(int switchNumber, LongConsumer onRead) {}
 
     @Override
     public void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead) {}

@@ -413,14 +413,15 @@ public final class DesiredTables {
                     && isCounted
                     && rule.state.serialNumber < serialNumberLimit
                     && !capacity.isRejected(rule)) {
-                counts.add(new RuleCount(rule.id, total.packetCount() - total.droppedCount()));
+                counts.add(new RuleCount(rule.id, total.packetCount() - total.droppedCount(), total.droppedCount()));
             }
         }
         int portIndex = 0;
         for (BoundaryPort port : layout.getBoundaryPorts()) {
             IngressUsage probes = totalsByMeterId.get(Meters.getProbeMeterId(portIndex++));
             if (probes != null) {
-                counts.add(new RuleCount(new ProbeLimitId(port.getNumber(), DataPlane.NO_LABEL), probes.packetCount()));
+                counts.add(
+                        new RuleCount(new ProbeLimitId(port.getNumber(), DataPlane.NO_LABEL), probes.packetCount(), 0));
             }
         }
         return counts;

@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The data plane of one term: directs each call to the switch that it concerns. */
@@ -296,6 +297,14 @@ final class DomainDataPlane implements DataPlane {
         ManagedSwitch managedSwitch = switches.get(switchNumber);
         if (managedSwitch != null) {
             managedSwitch.readRuleCounts(onRead);
+        }
+    }
+
+    @Override
+    public void readFlowlessCount(int switchNumber, LongConsumer onRead) {
+        ManagedSwitch managedSwitch = switches.get(switchNumber);
+        if (managedSwitch != null) {
+            managedSwitch.readFlowlessCount(onRead);
         }
     }
 

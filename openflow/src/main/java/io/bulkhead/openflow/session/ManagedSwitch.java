@@ -16,6 +16,7 @@ import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
 import org.projectfloodlight.openflow.protocol.OFRoleReply;
@@ -176,6 +177,12 @@ final class ManagedSwitch implements SessionHandler {
     void readPortCounters(Consumer<List<PortCounters>> onRead) {
         if (isConfirmedMaster()) {
             monitor.readPortCounters(getSession(), onRead);
+        }
+    }
+
+    void readFlowlessCount(LongConsumer onRead) {
+        if (isConfirmedMaster()) {
+            monitor.readFlowlessCount(getSession(), onRead);
         }
     }
 

@@ -41,6 +41,15 @@ final class Requests {
             .setTableId(TableId.ALL)
             .setOutPort(OFPort.ANY)
             .setOutGroup(OFGroup.ANY));
+
+    /** The entries of the first table that have no cookie, which excludes the flows'. */
+    static final byte[] FIXED_ENTRY_READ = encode(FACTORY.buildFlowStatsRequest()
+            .setTableId(TableId.ZERO)
+            .setCookieMask(U64.NO_MASK)
+            .setOutPort(OFPort.ANY)
+            .setOutGroup(OFGroup.ANY));
+
+    static final byte[] TABLE_COUNTER_READ = encode(FACTORY.buildTableStatsRequest());
     static final byte[] METER_READ =
             encode(FACTORY.buildMeterConfigStatsRequest().setMeterId(ALL_METERS));
     static final byte[] PORT_READ = encode(FACTORY.buildPortDescStatsRequest());

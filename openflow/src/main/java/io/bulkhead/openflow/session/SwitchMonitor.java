@@ -11,6 +11,7 @@ import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.wire.PacketMessages;
 import io.bulkhead.openflow.wire.PortState;
 import io.bulkhead.openflow.wire.PortStatistics;
+import io.bulkhead.openflow.wire.TableStatistics;
 import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes what one switch observes to the listener: port states, and frames for the controller. */
@@ -130,6 +132,28 @@ final class SwitchMonitor {
                 if (Wire.isLastPart(reply)) {
                     onRead.accept(counters);
                 }
+            }
+        });
+    }
+
+    /** Adds the misses of the first table to the packets of its entries for ARP, fragments, tags and stray tokens. */
+    void readFlowlessCount(SwitchSession session, LongConsumer onRead) {
+        long[] entryCount = {0};
+        session.sendQuery(Requests.FIXED_ENTRY_READ, entries -> {
+            if (Wire.getType(entries) != Wire.MULTIPART_REPLY) {
+                return;
+            }
+            entryCount[0] +=
+                    TableStatistics.sumPacketCounts(entries, port -> port == -1 || layout.findEndpointAt(port) != null);
+            if (Wire.isLastPart(entries)) {
+                session.sendQuery(Requests.TABLE_COUNTER_READ, tables -> {
+                    long missCount = Wire.getType(tables) == Wire.MULTIPART_REPLY
+                            ? TableStatistics.readMissCount(tables)
+                            : TableStatistics.NO_COUNT;
+                    if (missCount != TableStatistics.NO_COUNT) {
+                        onRead.accept(entryCount[0] + missCount);
+                    }
+                });
             }
         });
     }

@@ -37,9 +37,10 @@ public final class Port {
         speedKbps = Math.min(newSpeedKbps, MAX_SPEED_KBPS);
     }
 
-    /** Counts a frame that arrived, and did not reach the tables. */
-    public void addReceiveDrop() {
-        receiveDropCount++;
+    /** Takes a frame that does not reach the tables. A switch need not count it as dropped. */
+    public void addReceiveDrop(boolean isCounted) {
+        receivedPacketCount++;
+        receiveDropCount += isCounted ? 1 : 0;
     }
 
     /** Returns the number of ports that were added to the switch before this one. */

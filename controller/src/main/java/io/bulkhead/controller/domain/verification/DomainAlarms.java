@@ -44,10 +44,10 @@ public final class DomainAlarms {
         INTERIOR_LINK_FLAPPING("interior links that keep failing"),
         INTERIOR_LINK_MTU_TOO_SMALL("interior links that pass no frames of full size"),
         INTERIOR_LINK_SPEED_TOO_LOW("interior links with a port that is slower than their capacity"),
-        INTERIOR_LINK_DROPPING_FRAMES("interior links with a port that counts drops or errors"),
+        INTERIOR_LINK_DROPPING_FRAMES("interior links with a port that drops frames"),
         ACCESS_PORT_FLAPPING("endpoints whose access port keeps failing"),
         ACCESS_PORT_SPEED_TOO_LOW("endpoints whose access port is slower than their flows' bandwidth"),
-        ACCESS_PORT_DROPPING_FRAMES("endpoints whose access port counts drops or errors"),
+        ACCESS_PORT_DROPPING_FRAMES("endpoints whose access port drops frames"),
         HOP_LIMIT_REACHED("domains whose heap holds no further route"),
         ACCESS_PORT_DOWN("endpoints whose access port is down");
 

@@ -43,6 +43,8 @@ public final class LegCounters {
         final List<RuleCount> ruleCounts = new ArrayList<>();
         final Long2LongMap countsBySink = new Long2LongOpenHashMap();
 
+        final AccessBalances.Readings accessReadings = new AccessBalances.Readings();
+
         Round(long startNs) {
             this.startNs = startNs;
             countsBySink.defaultReturnValue(LegSink.NO_COUNT);
@@ -74,6 +76,7 @@ public final class LegCounters {
     private final Long2ObjectMap<LegSink> sinks = new Long2ObjectLinkedOpenHashMap<>();
 
     private final Int2ObjectMap<Probes> probesByPort = new Int2ObjectOpenHashMap<>();
+    private final AccessBalances balances;
     private @Nullable Round round;
     private long nextRoundNs;
 
@@ -81,6 +84,7 @@ public final class LegCounters {
         this.context = context;
         this.hops = hops;
         this.flows = flows;
+        balances = new AccessBalances(context.linkVerifier.ports);
         nextRoundNs = context.environment.getTimeNs() + ROUND_INTERVAL_NS;
     }
 
@@ -88,9 +92,9 @@ public final class LegCounters {
         return (long) routeLabel << Integer.SIZE | exitPort;
     }
 
-    /** Every other round is left out while no count looks wrong. */
-    public void advanceRounds(long nowNs) {
-        if (nowNs - nextRoundNs < 0) {
+    /** Every other round is left out while no count looks wrong. {@code isBusy} postpones a round, for at most its interval. */
+    public void advanceRounds(long nowNs, boolean isBusy) {
+        if (nowNs - nextRoundNs < (isBusy ? ROUND_INTERVAL_NS : 0)) {
             return;
         }
         nextRoundNs = nowNs + ROUND_INTERVAL_NS;
@@ -100,7 +104,7 @@ public final class LegCounters {
             round = null;
         }
         context.linkVerifier.lossyLegs.expireVerdicts(context.legs, nowNs);
-        if (!wasRead || sinks.values().stream().anyMatch(sink -> sink.loss.isSuspect())) {
+        if (!wasRead || balances.hasSuspects() || sinks.values().stream().anyMatch(sink -> sink.loss.isSuspect())) {
             round = startRound(nowNs);
         }
     }
@@ -131,6 +135,7 @@ public final class LegCounters {
         for (IngressFlow flow : flows.getFlows()) {
             if (!flow.paths.isEmpty()) {
                 addSwitches(flow.paths.get(0).getLeg(), meterSwitches, portSwitches);
+                portSwitches.set(flow.getIngressSwitch());
             }
         }
         meterSwitches.stream()
@@ -141,6 +146,8 @@ public final class LegCounters {
         portSwitches.stream()
                 .forEach(number ->
                         context.dataPlane.readPortCounters(number, counters -> recordPorts(started, number, counters)));
+        balances.readSwitches(
+                context.dataPlane, started.accessReadings, () -> started.replyNs = context.environment.getTimeNs());
         return started;
     }
 
@@ -156,6 +163,7 @@ public final class LegCounters {
             // The findings of a port explain its own drops.
             if (port != null && port.kind == PortCondition.Kind.ACCESS && reading.sentCount() >= 0) {
                 target.countsBySink.put(port.number, reading.sentCount() + reading.sendDropCount());
+                target.accessReadings.addPort(port.number, reading);
             }
         }
     }
@@ -170,6 +178,7 @@ public final class LegCounters {
                 getProbes(limit.boundaryPort()).addReading(count.packetCount());
             } else if (count.id() instanceof IngressId ingress) {
                 addFlow(ingress, count.packetCount());
+                balances.addFlow(ingress.match(), count.packetCount() + count.droppedCount());
             } else if (count.id() instanceof HopId id) {
                 HopTable.InstalledHop hop = hops.findHop(id.routeLabel(), id.boundaryPort());
                 if (hop != null && !hop.getLeg().hasExitPort()) {
@@ -180,6 +189,7 @@ public final class LegCounters {
                 }
             }
         }
+        balances.applyRound(ended.accessReadings, ended.startNs, ended.replyNs);
         sinks.long2ObjectEntrySet().removeIf(entry -> {
             LegSink sink = entry.getValue();
             if (entry.getLongKey() <= Integer.MAX_VALUE) {

@@ -119,6 +119,10 @@ final class LinkLossDetector {
                 || (increaseCount >= MIN_INCREASE_COUNT && steadySampleCount < MAX_STEADY_SAMPLE_COUNT);
     }
 
+    boolean hasJustIncreased() {
+        return increaseCount > 0 && steadySampleCount == 0;
+    }
+
     boolean isSuspect() {
         return increaseCount > 0;
     }

@@ -33,9 +33,13 @@ final class PortCondition {
 
         private void addReading(long newDropCount, boolean isComparable) {
             if (isComparable && newDropCount > dropCount) {
-                dropRound = round;
+                recordDrop();
             }
             dropCount = newDropCount;
+        }
+
+        void recordDrop() {
+            dropRound = round;
         }
 
         boolean dropsFrames() {
@@ -155,7 +159,7 @@ final class PortCondition {
             String received = outbound.dropsFrames() ? "received and sent" : "received";
             faults.put(
                     PortFault.DROPPING_FRAMES,
-                    "counts drops or errors of " + (inbound.dropsFrames() ? received : "sent") + " frames");
+                    "has drops or errors among its " + (inbound.dropsFrames() ? received : "sent") + " frames");
         }
         return faults;
     }
