@@ -31,6 +31,10 @@ Silence on a boundary link proves nothing, since the neighbour's controllers may
 - The domain's own last resort seemed enough. A carrier with one interior link offered it, although another carrier had a stable path. The parent now asks first without such links.
 - Not blaming a domain for a loss that its port explains was not enough. The route was shut, since nothing but probes arrived, and the repeated failures made the domain slow.
   A liar could claim such a fault for every loss, so each excuse makes the link before it a last resort.
+- Reading `rx_dropped` was to show the merged frames that Open vSwitch drops. Version 3.1 reports 0 there: in one run the port had received 155 frames, and its entry 44. An access port's received
+  frames are now compared with its flows' meters, and, only if they exceed those, with the first table's misses and other entries too. That took 65 s on Open vSwitch, and 100 s of unadmitted datagrams, 2 ms apart, raised nothing.
+- On Open vSwitch, a domain became suspect just after a small MTU was repaired, because the proof of the loss followed the end of its cause. It can precede the verdict too. An excuse now outlasts its fault, and withdraws an earlier report.
+- A lossy leg was reported up to 1 s before its links became a last resort. The domain offered the same leg again, and the flow stayed for another minute.
 - An audit named flows by their versions. A flow that moved before the next audit showed `degraded` although it still lacked its entry.
 
 An outage that ends within the round trip of an echo is never confirmed, so outages are counted before that. Counted drops move no flow: one frame with a bad checksum would move thousands, for good. The checks of loss move them if it lasts.

@@ -193,6 +193,31 @@ class PortFaultTest {
         assertThat(fixture.getRecord(flows.get(0)).getHealth().getLevel()).isNotEqualTo(Level.OK);
     }
 
+    /** The counters prove the loss before the tokens show its cause, and again after the repair. */
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "a-b", "b-e"})
+    void mtuThatChangesUnderTrafficLeavesNoDomainSuspect(String link) {
+        ChainFixture fixture = new ChainFixture(ONE_PATH);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        for (int timeMs = 0; timeMs < 25_000; timeMs += 20) {
+            fixture.scheduler.schedule(
+                    timeMs * MS, () -> fixture.fabric.sendPacket(FlowKey.of(flow), (wires, outcome) -> {}));
+        }
+        fixture.runForMs(2_000);
+
+        Wire limited = fixture.getWire(link);
+        fixture.fabric.setFrameFilter((wire, frame) ->
+                !wire.equals(limited) || (ChainFixture.isProbe(frame) && frame.getLength() <= FULL_HOST_FRAME_LENGTH));
+        fixture.runForMs(12_000);
+        for (int count = 0; count < 40; count++) {
+            if (count == 11) {
+                fixture.fabric.setFrameFilter((wire, frame) -> true);
+            }
+            assertThat(listAlarmKinds(fixture)).as("after %s s", count).doesNotContain("domain_suspect");
+            fixture.runForMs(1_000);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"b, false", "a-b, false", "b-e, true"})
     void slowPortDegradesFlowsOnlyOnceTheirReservationsExceedIt(String link, boolean hasRegions) {

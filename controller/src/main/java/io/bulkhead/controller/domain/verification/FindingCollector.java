@@ -42,6 +42,7 @@ final class FindingCollector {
 
     /** Reads no leg or flow unless an element has a finding. */
     Findings collectFindings() {
+        context.linkVerifier.reviewFaults();
         Findings.Builder findings = Findings.newBuilder();
         NetworkState network = context.interior.network;
         boolean areAllSilent = silence.detectSilence(context.environment.getTimeNs());

@@ -7,6 +7,7 @@ import io.bulkhead.protocol.ChildAlarms;
 import io.bulkhead.protocol.Findings;
 import io.bulkhead.protocol.InteriorAlarm;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.replication.TokenBucket;
 import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -15,11 +16,13 @@ import org.slf4j.LoggerFactory;
 /** Keeps the parent's copy of the domain's findings and alarms current, and logs each new alarm with its element. */
 public final class FindingReporter {
     private static final long REFRESH_INTERVAL_NS = 500_000_000;
+    private static final long RESERVATION_INTERVAL_NS = 2_000_000_000;
     private static final Logger LOGGER = LoggerFactory.getLogger(FindingReporter.class);
 
     private final DomainContext context;
     private final HopTable hops;
     private final IngressTable flows;
+    private final TokenBucket reservationLimit = new TokenBucket(1, RESERVATION_INTERVAL_NS);
     private final FindingCollector collector;
     private Findings findings = Findings.getDefaultInstance();
     private ChildAlarms alarms = ChildAlarms.getDefaultInstance();
@@ -41,7 +44,9 @@ public final class FindingReporter {
         if (nowNs - refreshedNs < REFRESH_INTERVAL_NS || !context.interior.network.isSynchronized()) {
             return;
         }
-        PortReservations.updatePorts(context, hops, flows);
+        if (reservationLimit.tryAcquire(nowNs)) {
+            PortReservations.updatePorts(context, hops, flows);
+        }
         List<InteriorAlarm> present = refreshState(nowNs).listForOperators();
         for (InteriorAlarm alarm : present) {
             if (!loggedAlarms.contains(alarm)) {

@@ -111,7 +111,6 @@ public final class LinkVerifier {
 
     /** Starts a handshake on each link that has come up, or whose switch has returned. */
     public void updateLinkStates(long nowNs) {
-        ports.collectFaults();
         for (Link link : links) {
             boolean isMeasurable = network.isLinkReportedUp(link.number);
             int outageCount = network.getOutageCount(link.number);
@@ -133,8 +132,8 @@ public final class LinkVerifier {
             if (isMeasurable) {
                 startHandshake(link, nowNs);
             }
-            updateImpairment(link);
         }
+        reviewFaults();
     }
 
     private void startHandshake(Link link, long nowNs) {
@@ -225,9 +224,7 @@ public final class LinkVerifier {
             nextHeartbeatNs = nowNs + HEARTBEAT_INTERVAL_NS;
             ports.startRound(++heartbeatCount);
             heartbeats.startRound(heartbeatCount);
-            ports.collectFaults();
-            linksOfLossyLegs = lossyLegs.findSuspectLinks(network);
-            links.forEach(this::updateImpairment);
+            reviewFaults();
             findingLog.writeChanges();
         }
         if (!handshakesByNonce.isEmpty() && nowNs - nextRetryNs >= 0) {
@@ -254,6 +251,13 @@ public final class LinkVerifier {
         nextRoundNs = nowNs + ROUND_INTERVAL_NS;
         List<LinkDirection> selected = selectDirections(coversAllLinks);
         round = selected.isEmpty() ? null : new LinkRound(selected, coversAllLinks, dataPlane, environment);
+    }
+
+    /** Precedes each collection of findings, so that no flow is told to leave a link that searches would still offer. */
+    void reviewFaults() {
+        ports.collectFaults();
+        linksOfLossyLegs = lossyLegs.findSuspectLinks(network);
+        links.forEach(this::updateImpairment);
     }
 
     /** Missing tokens prove nothing, so after the last attempt the link is usable as a last resort. */

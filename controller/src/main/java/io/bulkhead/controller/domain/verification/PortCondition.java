@@ -47,8 +47,7 @@ final class PortCondition {
         }
 
         boolean exceedsSpeed() {
-            // A link at its capacity is overbooked at most briefly, during a move.
-            return speedKbps > 0 && reservedKbps > speedKbps && (kind == Kind.ACCESS || speedKbps < lineRateKbps);
+            return mayLimitFlows() && reservedKbps > speedKbps;
         }
     }
 
@@ -118,6 +117,11 @@ final class PortCondition {
         inbound.addReading(counters.receiveDropCount(), isComparable);
         outbound.addReading(counters.sendDropCount(), isComparable);
         readRound = round;
+    }
+
+    /** Admission keeps a link within its capacity, except briefly during a move. Nothing limits an access port. */
+    boolean mayLimitFlows() {
+        return speedKbps > 0 && (kind == Kind.ACCESS || speedKbps < lineRateKbps);
     }
 
     private boolean isFlapping() {

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain.verification;
 
+import com.google.common.collect.Iterables;
 import io.bulkhead.controller.domain.ingress.IngressFlow;
 import io.bulkhead.controller.domain.ingress.IngressTable;
 import io.bulkhead.controller.domain.state.DomainContext;
@@ -19,6 +20,10 @@ final class PortReservations {
         }
         Int2ObjectMap<PortCondition> boundaryPorts = context.linkVerifier.ports.getBoundaryPorts();
         Int2ObjectMap<PortCondition> accessPorts = context.linkVerifier.ports.getAccessPorts();
+        if (!Iterables.any(
+                Iterables.concat(boundaryPorts.values(), accessPorts.values()), PortCondition::mayLimitFlows)) {
+            return;
+        }
         for (PortCondition port : boundaryPorts.values()) {
             port.inbound.reservedKbps = 0;
             port.outbound.reservedKbps = context.interior.portLoads.getReservedKbps(port.number);

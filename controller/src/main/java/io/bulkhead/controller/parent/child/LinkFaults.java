@@ -5,20 +5,16 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Findings;
 import io.bulkhead.protocol.FlowHealth.Cause;
-import io.bulkhead.protocol.ImpairedLeg;
 import io.bulkhead.protocol.PortFault;
 import io.bulkhead.protocol.PortFinding;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /** The boundary links that are up, but a last resort for new paths. A child speaks only of its own ends. */
 public final class LinkFaults {
@@ -32,8 +28,12 @@ public final class LinkFaults {
 
     private final BitSet childrenWithFaultyLinks = new BitSet();
 
-    /** The IDs of the legs with a faulty port. */
-    private final Map<Integer, Set<Long>> faultyLegsByChild = new HashMap<>();
+    /** The children with a leg that has a faulty port. */
+    private final BitSet childrenWithFaultyLegs = new BitSet();
+
+    // By child and by link: until when a fault that has ended explains losses, whose proof may follow it.
+    private final Int2LongMap legFaultEndsNs = new Int2LongOpenHashMap();
+    private final Int2LongMap linkFaultEndsNs = new Int2LongOpenHashMap();
 
     /** By link: the time until which an excused loss makes it a last resort. */
     private final Int2LongMap excuseEndsNs = new Int2LongLinkedOpenHashMap();
@@ -49,14 +49,18 @@ public final class LinkFaults {
     }
 
     /** Replaces the child's earlier findings. */
-    public void setFindings(int domain, Findings findings) {
+    public void setFindings(int domain, Findings findings, long nowNs) {
+        if (childrenWithFaultyLegs.get(domain)) {
+            legFaultEndsNs.put(domain, nowNs + EXCUSE_LIFETIME_NS);
+        }
+        findingsByExit.keySet().stream()
+                .filter(exit -> findCause(exit) != Cause.NONE || findCause(exit ^ 1) != Cause.NONE)
+                .forEach(exit -> linkFaultEndsNs.put(exit >> 1, nowNs + EXCUSE_LIFETIME_NS));
         childrenWithFaultyLinks.set(domain, findings.getHasFaultyLinks());
-        faultyLegsByChild.put(
+        childrenWithFaultyLegs.set(
                 domain,
                 findings.getLegsList().stream()
-                        .filter(leg -> leg.getDropsFrames() || PortCauses.movesFlows(leg.getCause()))
-                        .map(ImpairedLeg::getLegId)
-                        .collect(Collectors.toSet()));
+                        .anyMatch(leg -> leg.getDropsFrames() || PortCauses.movesFlows(leg.getCause())));
         findingsByExit.keySet().removeIf(exit -> topology.getFromDomain(exit) == domain);
         for (PortFinding finding : findings.getPortsList()) {
             int exit = topology.findExit(domain, finding.getNumber());
@@ -86,11 +90,11 @@ public final class LinkFaults {
      */
     public boolean excuseLoss(Route route, int fromIndex, int toIndex, long nowNs) {
         for (int index = Math.max(0, fromIndex - 1); index < toIndex; index++) {
-            if ((index >= fromIndex && findCause(route.links[index]) != Cause.NONE)
-                    || (index + 1 < toIndex
-                            && faultyLegsByChild
-                                    .getOrDefault(route.domains[index + 1], Set.of())
-                                    .contains(route.record.getLegIds(index)))) {
+            int link = route.links[index];
+            int domain = route.domains[index + 1];
+            boolean hasLinkFault = findCause(link) != Cause.NONE || linkFaultEndsNs.containsKey(link >> 1);
+            boolean hasLegFault = childrenWithFaultyLegs.get(domain) || legFaultEndsNs.containsKey(domain);
+            if ((index >= fromIndex && hasLinkFault) || (index + 1 < toIndex && hasLegFault)) {
                 excuseEndsNs.put(route.getPort(index), nowNs + EXCUSE_LIFETIME_NS);
                 updateLinks();
                 return true;
@@ -100,6 +104,8 @@ public final class LinkFaults {
     }
 
     public void expireExcuses(long nowNs) {
+        legFaultEndsNs.values().removeIf((long endNs) -> nowNs - endNs >= 0);
+        linkFaultEndsNs.values().removeIf((long endNs) -> nowNs - endNs >= 0);
         if (!excuseEndsNs.isEmpty() && excuseEndsNs.values().removeIf((long endNs) -> nowNs - endNs >= 0)) {
             updateLinks();
         }

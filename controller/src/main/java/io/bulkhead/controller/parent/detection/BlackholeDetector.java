@@ -139,6 +139,9 @@ final class BlackholeDetector implements RouteChecks.Listener {
     void applyFindings(long nowNs) {
         for (Child child : children.getAll()) {
             TransitSurvey survey = surveysByDomain.get(child.number);
+            if (survey != null && trust.getLinkFaults().hasFaults()) {
+                removeExcusedLosses(child.number, survey, nowNs);
+            }
             if (survey != null && (survey.hasNewFindings || isNewlyExcluded(child.number))) {
                 survey.hasNewFindings = false;
                 applyFindings(child, survey, nowNs);
@@ -154,6 +157,21 @@ final class BlackholeDetector implements RouteChecks.Listener {
                 .int2ObjectEntrySet()
                 .removeIf(entry -> withdrawIfExplained(entry.getIntKey(), entry.getValue()));
         shutdown.shutRoutes(nowNs);
+    }
+
+    /** A port's fault may be found after the loss that it causes. */
+    private void removeExcusedLosses(int domain, TransitSurvey survey, long nowNs) {
+        boolean isChanged = survey.losses
+                .entrySet()
+                .removeIf(entry -> trust.getLinkFaults()
+                        .excuseLoss(
+                                entry.getKey(),
+                                entry.getValue().fromIndex(),
+                                entry.getValue().toIndex(),
+                                nowNs));
+        if (isChanged && survey.losses.isEmpty() && !trust.isSuspect(domain)) {
+            trust.clearSilence(domain);
+        }
     }
 
     private boolean isNewlyExcluded(int domain) {

@@ -108,7 +108,7 @@ public final class FindingTracker {
             if (pending != null && changeLimits[domain].tryAcquire(nowNs)) {
                 pendingByDomain[domain] = null;
                 findingsByDomain[domain] = new ChildFindings(context.topology(), domain, pending);
-                linkFaults.setFindings(domain, pending);
+                linkFaults.setFindings(domain, pending, nowNs);
                 nextScanNs = nowNs;
             }
         }
