@@ -15,3 +15,5 @@ After three or more skips the counter can have wrapped, so that a lost label is 
 
 **Test.** `UnverifiedLogTest.switchThatNeverConnectedKeepsNoHopOfADeletedFlow`.
 The tester's script passes on the fixed build (one run).
+
+What this left open was closed by [one rule for lost state](orphans.md), which replaced the mechanisms above.

@@ -32,3 +32,5 @@ capacity or its entries, also a domain's local flow or a plan. That was not trie
 
 **A gap in the fix,** found by a model-made tester: the notice went only to the route's second domain, so the source never heard it if that one was isolated too.
 It now goes to the first domain with a session. `AbsentSourceTest.isolatedSourceSelectsItsStandbyBehindAnIsolatedNeighbour` failed before.
+
+The open cases of failed routes were closed [later](route-retirement.md).

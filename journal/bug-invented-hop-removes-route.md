@@ -13,3 +13,5 @@ Partly fixed.
 `failureOfInventedHopInterruptsNoRouteThatTheRegionHasLost` is expected to fail. By reading, it can also lower the route's rate for that time, or invent the prefix or the endpoint.
 A fix must keep conflicting visits as retained hops, without a route, until the parent has confirmed one. That changes the recovery of every honest route
 that visits a region twice, and was not tried.
+
+What this left open was closed by [one rule for lost state](orphans.md).

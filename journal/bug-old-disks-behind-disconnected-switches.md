@@ -48,3 +48,5 @@ and its neighbours keep the excess hops that begin at it. It connects again afte
 No message or format changed. The fix also [kept deleted flows' hops](bug-absent-switch-keeps-deleted-hops.md) beside a switch that had never connected.
 
 **Tests.** `UnverifiedLogTest`, in which `laterFlowOfARegionStaysAcrossFailovers` and `lostHopAtAPortOfANewFlowStaysAfterEmptyDisks` are expected to fail. `newFlowsDisplaceNoFlowOfLateSwitches` and `newFlowTakesNoLostLabelAfterEmptyDisks` cover the labels. In `UnconfirmedLogTest`: `linkBetweenUnreadSwitchesIsUnconfirmedWhenEveryGroupHasOldDisks` and `flowStaysWhenItsSwitchesReconnectToGroupsWithOldDisks`.
+
+What this left open was closed by [one rule for lost state](orphans.md), which replaced the mechanisms above.

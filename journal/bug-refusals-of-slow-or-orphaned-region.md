@@ -23,3 +23,5 @@ Both were found as limits of [regions](../docs/regions.md#limits), and both are 
   the route forwards again after a repair, and removing it would break that flow until the top group returns. Of a failure further downstream the region hears nothing. No fix for that was run.
 - **Tests:** `regionReusesCapacityOfFailedRouteWhileTopGroupIsDown`, `routeThatItsRegionRemovedRegainsNoCapacityWhenTheTopGroupReturns`.
   `regionReusesCapacityOfFailedTransitRouteWhileTopGroupIsDown` is expected to fail.
+
+The open cases of failed routes were closed [later](route-retirement.md).

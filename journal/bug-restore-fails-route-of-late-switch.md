@@ -8,3 +8,5 @@ When the switch returned, its flow was deleted and installed again, and lost 6 t
 **Cause.** Not traced. It needs both groups to have lost state, and a flow after the backup. `Synchronizer.synchronizeHop` and `HopTable.applyHop` are the tester's leads. No fix was attempted, for lack of time.
 
 **Test.** `UnverifiedLogTest.newFlowAfterARestoreFailsNoRouteOfALateSwitch` is expected to fail. It checks the route's failure, not the lost packets.
+
+What this left open was closed by [one rule for lost state](orphans.md), which replaced the mechanisms above.

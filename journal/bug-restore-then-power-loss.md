@@ -10,3 +10,5 @@ When the switch returned, its domain raised `parent_state_lost` and took no comm
 **No fix was attempted.** That record would be a new field. Undoing the earlier fix would remove confirmed flows instead of waiting for an operator.
 
 **Test.** `UnverifiedLogTest.flowThatARestoreDiscardedBlocksNoChildAfterAPowerLoss` is expected to fail.
+
+What this left open was closed by [one rule for lost state](orphans.md), which replaced the mechanisms above.

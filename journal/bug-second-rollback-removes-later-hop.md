@@ -11,3 +11,5 @@ After a restart of all parent replicas, the flow lost every packet. `parent_stat
 **No fix was attempted.** The log would have to store where its last skip ended. The earlier fix stays, since its bug needed no lost disk.
 
 **Test.** `UnverifiedLogTest.laterFlowStaysAcrossFailoversAfterRepeatedReturnsToOldDisks` is expected to fail.
+
+What this left open was closed by [one rule for lost state](orphans.md), which replaced the mechanisms above.

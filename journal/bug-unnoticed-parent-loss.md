@@ -36,3 +36,5 @@ A region that has not read all its domains at its first session connects again f
 **Cost.** After a new generation, a child that has lost state connects a second time. With only two children, a lying one can keep the other waiting in that case until a restore.
 
 **Tests.** `UnnoticedLossTest` and `RestoredParentTest.backupTakesOverTheFlowsAfterEveryGroupHasLostItsDisks`.
+
+What this left open was closed by [one rule for lost state](orphans.md), which replaced the mechanisms above.

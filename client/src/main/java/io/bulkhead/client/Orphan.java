@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * An ingress entry that a switch has and the parent's log lacks, after a loss of state.
  *
  * @param id names the match and the entry's version
- * @param state {@code forwarding}, or {@code discarding} until its switch confirms the discard
+ * @param state {@code kept}, or {@code discarding} until its switch confirms the discard
  * @param destination null if no endpoint has {@code destinationIp}
  * @param reverse whether it carries the replies of a bidirectional flow, whose source port is {@code port}
  * @param storedFlowId the flow that has its match and an earlier request, if there is one

@@ -1134,7 +1134,7 @@ components:
       required: [id, state, domain, source, destination_ip, protocol, port, reverse, bandwidth_kbps, path_count]
       properties:
         id: {type: string, description: Names the match and the entry's version.}
-        state: {type: string, enum: [forwarding, discarding]}
+        state: {type: string, enum: [kept, discarding], description: The parent does not check that it delivers.}
         domain: {type: string, description: The domain or region of `source`.}
         source: {type: string}
         destination: {type: string, nullable: true, description: Null if no endpoint has `destination_ip`.}

@@ -70,7 +70,7 @@ public final class OrphanCommand {
 
         private void exportRequests(List<Orphan> orphans, Path file) throws IOException {
             List<Orphan> requests = orphans.stream()
-                    .filter(orphan -> !orphan.reverse() && orphan.state().equals("forwarding"))
+                    .filter(orphan -> !orphan.reverse() && orphan.state().equals("kept"))
                     .toList();
             List<FlowSpec> specs =
                     requests.stream().map(Orphan::spec).filter(Objects::nonNull).toList();

@@ -65,7 +65,7 @@ public final class Region implements Uplink.Child {
     private final RegionHolds holds;
     private final RegionPlanner planner;
     private final InheritedRoutes routes;
-    private final OrphanedRoutes orphanedRoutes;
+    private final FailedRouteRemover failedRouteRemover;
     private final InheritedFlows flows;
     private final InheritedLosses losses;
     private final InterruptionTracker interruptions;
@@ -106,7 +106,7 @@ public final class Region implements Uplink.Child {
         PinnedRegionLegs pinnedLegs = new PinnedRegionLegs(context, store);
         planner = new RegionPlanner(context, legs, pinnedLegs, holds, report, culpritSets);
         routes = new InheritedRoutes(context, store, legs, report);
-        orphanedRoutes = new OrphanedRoutes(context, routes);
+        failedRouteRemover = new FailedRouteRemover(context, routes);
         context.failures()
                 .notices
                 .setUpwardSender(notice -> report.editBackground().addUpstreamNotices(notice));
@@ -167,9 +167,9 @@ public final class Region implements Uplink.Child {
         ParentSession session = uplink.findOpenSession();
         planner.displacedRoutes.traffic.expireTraffic(session != null, nowNs);
         if (session == null) {
-            orphanedRoutes.removeFailedRoutes(nowNs);
+            failedRouteRemover.removeFailedRoutes(nowNs);
         } else {
-            orphanedRoutes.onParentPresent();
+            failedRouteRemover.onParentPresent();
         }
         while (session != null && !session.getQueuedCommands().isEmpty()) {
             applyCommands(session, session.getQueuedCommands().remove(), nowNs);

@@ -78,7 +78,7 @@ public final class OrphanResource {
     private static OrphanView describeOrphan(Orphan orphan, InventoryIndex inventory) {
         return new OrphanView(
                 orphan.getId(),
-                orphan.getIsDiscarded() ? "discarding" : "forwarding",
+                orphan.getIsDiscarded() ? "discarding" : "kept",
                 inventory.getEndpointDomainId(orphan.getSource()),
                 orphan.getSource(),
                 findText(orphan.getDestination()),

@@ -42,7 +42,7 @@ public final class RecoveryAlarms {
         for (Child child : context.children().getAll()) {
             int count = orphans.countOrphans(child);
             if (count > 0) {
-                String detail = "its switches forward " + count + (count == 1 ? " entry" : " entries")
+                String detail = "its switches have " + count + (count == 1 ? " entry" : " entries")
                         + " that the parent's log lacks. Put their flows again, or discard them: see `bulkhead orphan list`";
                 alarms.add(createAlarm("unknown_flows", child.id, detail, count));
             }

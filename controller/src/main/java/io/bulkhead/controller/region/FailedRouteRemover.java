@@ -15,7 +15,7 @@ import java.util.Set;
  * forwards again after a repair, so it then goes only if it is still broken when a search lacks capacity. A Hello without its hops
  * fails it at the parent.
  */
-final class OrphanedRoutes implements RouteTable.Listener {
+final class FailedRouteRemover implements RouteTable.Listener {
     private static final long NOTICE_INTERVAL_NS = 500 * Timing.MS;
 
     private final RegionContext context;
@@ -28,7 +28,7 @@ final class OrphanedRoutes implements RouteTable.Listener {
     private final TokenBucket noticeLimit = new TokenBucket(1, NOTICE_INTERVAL_NS);
     private boolean hadShortage;
 
-    OrphanedRoutes(RegionContext context, InheritedRoutes routes) {
+    FailedRouteRemover(RegionContext context, InheritedRoutes routes) {
         this.context = context;
         this.routes = routes;
         context.routes().addListener(this);
