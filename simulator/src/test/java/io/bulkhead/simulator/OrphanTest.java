@@ -11,6 +11,7 @@ import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Orphan;
@@ -131,6 +132,9 @@ class OrphanTest {
         assertThat(flows)
                 .map(flow -> chain.getRecord(flow).getRefusal().getReason())
                 .containsOnly(RefusalReason.ORPHAN);
+        assertThat(flows)
+                .map(flow -> chain.getRecord(flow).getHealth().getCause())
+                .containsOnly(FlowHealth.Cause.PATH_UNVERIFIED);
 
         flows.subList(0, 3).forEach(flow -> chain.putFlow(flow.toBuilder(), 0));
         flows.subList(3, 6).forEach(flow -> chain.putFlow(flow.toBuilder().setBandwidthKbps(900), 0));

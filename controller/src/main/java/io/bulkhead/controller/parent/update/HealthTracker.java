@@ -183,7 +183,7 @@ public final class HealthTracker {
         health = selectWorse(
                 health,
                 (isUnknown && mayHaveEntries(direction)) || task.isIngressUnread || task.unsurveyedChild != null
-                        ? SOURCE_UNREACHABLE
+                        ? explainUnknown(direction)
                         : task.sourceHealth);
         List<Path> paths = direction.getPaths();
         for (int index = 0; index < paths.size(); index++) {
@@ -197,6 +197,11 @@ public final class HealthTracker {
             }
         }
         return health;
+    }
+
+    /** The source of a superseded flow has answered, with an entry whose path nothing checks. */
+    private static FlowHealth explainUnknown(Flow direction) {
+        return StateRecovery.isSuperseded(direction.owner) ? PATH_UNVERIFIED : SOURCE_UNREACHABLE;
     }
 
     private boolean mayHaveEntries(Flow direction) {

@@ -122,6 +122,7 @@ final class PathAdopter {
         direction.copyHeldPaths().forEach(context.paths::releasePath);
         context.paths.withdrawCommit(direction);
         context.log.publishState(direction.owner, FlowState.REFUSED, SUPERSEDED);
+        context.schedule.scheduleFlow(direction.owner);
     }
 
     /** A deleted flow and its successor can have one match, and a region's log may lack the successor. */
