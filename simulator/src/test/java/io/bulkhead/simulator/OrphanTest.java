@@ -19,6 +19,7 @@ import io.bulkhead.protocol.OrphanPage;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Host;
 import java.util.ArrayList;
@@ -402,6 +403,32 @@ class OrphanTest {
         assertThat(List.of("c", "d"))
                 .map(id -> chain.cluster.getGroup(id).collectMetrics().get("bulkhead_domain_hops"))
                 .containsOnly(0.0);
+    }
+
+    /** The region's old log lists the flow's deleted predecessor, which stays until the ingress switch is read. */
+    @Test
+    void deletedPredecessorInAnOldLogHidesNoFlowWithItsMatch() {
+        start(true, "200 a b c d");
+        FlowSpec flow = chain.putFlow(chain.createFlow("a", "d"), 1_000);
+        chain.cluster.getOperator().deleteFlow(flow.getId());
+        chain.liar.getScript("a").commandFilter = commands -> {
+            if (commands.getRemovedFlowsCount() > 0) {
+                chain.cluster.getGroup("west").saveBackup();
+            }
+            return commands;
+        };
+        chain.runForMs(2_000);
+        chain.putFlow(flow.toBuilder(), 1_000);
+        SwitchNode ingress = chain.fabric.getDomainSwitches("a").get(0);
+        chain.fabric.setSwitchDown(ingress, true, ChainFixture.MS);
+        chain.cluster.getGroup("west").loseDisks(true, SECOND_NS);
+        restartParent();
+
+        chain.fabric.setSwitchDown(ingress, false, ChainFixture.MS);
+        chain.runForMs(15_000);
+
+        assertThat(chain.isForwarding(flow)).isTrue();
+        assertRecovered();
     }
 
     private void start(boolean hasRegions, String... chains) {

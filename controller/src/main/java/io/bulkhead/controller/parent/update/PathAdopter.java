@@ -71,7 +71,7 @@ final class PathAdopter {
         Set<Flow> absentFlows = new LinkedHashSet<>(child.ingressFlows);
         ListMultimap<EntryMatch, Flow> flowsByMatch = Multimaps.index(absentFlows, EntryMatch::new);
         Set<Long> unconfirmedKeys = surveys.findUnconfirmedKeys(child.number);
-        for (SurveyedFlow surveyed : surveys.listFlows(child)) {
+        for (SurveyedFlow surveyed : sortEntries(surveys.listFlows(child))) {
             Ingress request = surveyed.getRequest();
             Flow keyed = EntryMatch.findFlow(context.parent.flows(), request);
             Flow direction = keyed != null ? keyed : selectFlow(flowsByMatch.get(new EntryMatch(request)), surveyed);
@@ -108,6 +108,15 @@ final class PathAdopter {
             }
         }
         return new Remainder(deferredFlows, unknownFlows);
+    }
+
+    /** The first entry with a flow's match is that flow's, so a deleted predecessor in a region's old log must come last. */
+    private List<SurveyedFlow> sortEntries(List<SurveyedFlow> entries) {
+        return entries.stream()
+                .sorted(Comparator.comparing(surveyed -> !hasProvisionalKey(surveyed)
+                        && surveyed.getPathsCount() == 0
+                        && EntryMatch.findFlow(context.parent.flows(), surveyed.getRequest()) == null))
+                .toList();
     }
 
     private boolean isSuperseded(Flow direction, SurveyedFlow surveyed) {
