@@ -406,8 +406,9 @@ class OrphanTest {
     }
 
     /** The region's old log lists the flow's deleted predecessor, which stays until the ingress switch is read. */
-    @Test
-    void deletedPredecessorInAnOldLogHidesNoFlowWithItsMatch() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedPredecessorInAnOldLogHidesNoFlowWithItsMatch(boolean isPutAfterLoss) {
         start(true, "200 a b c d");
         FlowSpec flow = chain.putFlow(chain.createFlow("a", "d"), 1_000);
         chain.cluster.getOperator().deleteFlow(flow.getId());
@@ -418,10 +419,13 @@ class OrphanTest {
             return commands;
         };
         chain.runForMs(2_000);
-        chain.putFlow(flow.toBuilder(), 1_000);
+        if (!isPutAfterLoss) {
+            chain.putFlow(flow.toBuilder(), 1_000);
+        }
         SwitchNode ingress = chain.fabric.getDomainSwitches("a").get(0);
         chain.fabric.setSwitchDown(ingress, true, ChainFixture.MS);
         chain.cluster.getGroup("west").loseDisks(true, SECOND_NS);
+        chain.putFlow(flow.toBuilder(), 100);
         restartParent();
 
         chain.fabric.setSwitchDown(ingress, false, ChainFixture.MS);

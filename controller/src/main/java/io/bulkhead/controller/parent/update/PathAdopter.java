@@ -71,7 +71,7 @@ final class PathAdopter {
         Set<Flow> absentFlows = new LinkedHashSet<>(child.ingressFlows);
         ListMultimap<EntryMatch, Flow> flowsByMatch = Multimaps.index(absentFlows, EntryMatch::new);
         Set<Long> unconfirmedKeys = surveys.findUnconfirmedKeys(child.number);
-        for (SurveyedFlow surveyed : sortEntries(surveys.listFlows(child))) {
+        for (SurveyedFlow surveyed : surveys.listFlows(child)) {
             Ingress request = surveyed.getRequest();
             Flow keyed = EntryMatch.findFlow(context.parent.flows(), request);
             Flow direction = keyed != null ? keyed : selectFlow(flowsByMatch.get(new EntryMatch(request)), surveyed);
@@ -110,15 +110,6 @@ final class PathAdopter {
         return new Remainder(deferredFlows, unknownFlows);
     }
 
-    /** The first entry with a flow's match is that flow's, so a deleted predecessor in a region's old log must come last. */
-    private List<SurveyedFlow> sortEntries(List<SurveyedFlow> entries) {
-        return entries.stream()
-                .sorted(Comparator.comparing(surveyed -> !hasProvisionalKey(surveyed)
-                        && surveyed.getPathsCount() == 0
-                        && EntryMatch.findFlow(context.parent.flows(), surveyed.getRequest()) == null))
-                .toList();
-    }
-
     private boolean isSuperseded(Flow direction, SurveyedFlow surveyed) {
         return direction.getInherited() == null
                 && (StateRecovery.isUnsurveyed(direction) || direction.isDeleteRequested())
@@ -147,8 +138,11 @@ final class PathAdopter {
 
     private static boolean mayOwnEntry(Flow direction, SurveyedFlow surveyed) {
         InheritedFlow inherited = direction.getInherited();
-        if (inherited == null
-                || inherited.getFormerKeys().contains(surveyed.getRequest().getFlowKey())) {
+        if (inherited == null) {
+            // Under another key and without paths, it may be a deleted predecessor in a region's old log.
+            return hasProvisionalKey(surveyed) || surveyed.getPathsCount() > 0;
+        }
+        if (inherited.getFormerKeys().contains(surveyed.getRequest().getFlowKey())) {
             return true;
         }
         boolean isConfirmed = !inherited.needsAssignment
