@@ -12,6 +12,7 @@ import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.Ranks;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.math.RoundingMode;
@@ -76,6 +77,14 @@ public final class RefusalWatch<T extends Demand> {
 
     private static final long BATCH_INTERVAL_NS = 150 * Timing.MS;
     private static final int LAST_BATCH_INDEX = 3;
+    /** For all retries after freed capacity together: 512 negotiations at once, and then 1,000 a second. */
+    private static final int SHARED_BURST_COUNT = 512 * ReliefCauses.NEGOTIATION_COST;
+
+    private static final long SHARED_INTERVAL_NS = Timing.MS / ReliefCauses.NEGOTIATION_COST;
+
+    /** A longer lag of the children is the parent's own backlog, and lowers that rate in proportion. */
+    private static final long MAX_IDLE_LAG_NS = 60 * Timing.MS;
+
     private static final long NOT_DUE = Long.MAX_VALUE;
 
     /** One refusal, until its demand ends. */
@@ -96,6 +105,10 @@ public final class RefusalWatch<T extends Demand> {
         private boolean isFinal;
         private int cause = ReliefCauses.NONE;
         private boolean hasCapacityCause;
+
+        /** What each token of its latest retry has cost the shared budget. */
+        private long sharedWeight;
+
         private long dueNs = NOT_DUE;
 
         private Entry(
@@ -135,6 +148,7 @@ public final class RefusalWatch<T extends Demand> {
     /** By rank, for one scan. */
     private final long[] @Nullable [] availableKbps = new long[Ranks.COUNT][];
 
+    private final TokenBucket sharedBudget = new TokenBucket(SHARED_BURST_COUNT, SHARED_INTERVAL_NS);
     private long nextScanNs;
     private long nextUnsubscribeNs;
     private long recheckCount;
@@ -181,6 +195,7 @@ public final class RefusalWatch<T extends Demand> {
     /** The negotiation that {@code relief} has led to was not in vain. */
     public void recordSuccess(Relief relief) {
         causes.refundNegotiation(relief.cause());
+        sharedBudget.addTokens(relief.isCapacity() ? ReliefCauses.NEGOTIATION_COST : 0);
     }
 
     private void suspendDemand(T demand) {
@@ -261,12 +276,16 @@ public final class RefusalWatch<T extends Demand> {
         // When a budget is short, final refusals take turns, or those that fail again and again would starve the lower
         // ranks.
         relieved.sort(Comparator.comparingLong(entry -> entry.isFinal ? entry.dueNs : Long.MIN_VALUE));
+        long weight = Math.max(1, parent.deadlines().getMedianLagNs() / MAX_IDLE_LAG_NS);
         for (Entry<T> entry : relieved) {
-            if (entry.dueNs <= nowNs && !causes.hasBudget(entry.cause, nowNs)) {
+            boolean isDue = entry.dueNs <= nowNs && (!entry.hasCapacityCause || sharedBudget.hasToken(nowNs));
+            if (isDue && !causes.hasBudget(entry.cause, nowNs)) {
                 entry.cause = findCause(entry, element -> causes.hasBudget(element, nowNs));
             }
-            if (entry.dueNs <= nowNs && entry.cause != ReliefCauses.NONE) {
+            if (isDue && entry.cause != ReliefCauses.NONE) {
                 entry.dueNs = NOT_DUE;
+                entry.sharedWeight = entry.hasCapacityCause ? weight : 0;
+                sharedBudget.chargeTokens(entry.sharedWeight * ReliefCauses.NEGOTIATION_COST, nowNs);
                 causes.chargeRetry(entry.cause, nowNs);
                 startRecheck(entry);
             } else {
@@ -294,6 +313,7 @@ public final class RefusalWatch<T extends Demand> {
     private void applyRecheck(Entry<T> entry, Step step, long nowNs) {
         if (step instanceof Step.Refused refused && refused.refusal().equals(entry.refusal)) {
             causes.refundNegotiation(entry.cause);
+            sharedBudget.addTokens(entry.sharedWeight * (ReliefCauses.NEGOTIATION_COST - 1));
             entry.shortage = refused.shortage();
             suspendDemand(entry.demand);
             finalizeIfSettled(entry, true, nowNs);

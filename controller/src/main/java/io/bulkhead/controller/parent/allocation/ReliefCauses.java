@@ -20,7 +20,7 @@ final class ReliefCauses {
     static final int OBSOLETE = -2;
 
     /** A recheck costs one token, and a negotiation that fails this many. */
-    private static final int NEGOTIATION_COST = 8;
+    static final int NEGOTIATION_COST = 8;
 
     /** For one element: 512 failed negotiations at once, and then 500 a second. Its other retries take turns. */
     private static final int BURST_COUNT = 512 * NEGOTIATION_COST;
