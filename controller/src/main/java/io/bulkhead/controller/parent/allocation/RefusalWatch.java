@@ -150,6 +150,7 @@ public final class RefusalWatch<T extends Demand> {
 
     private final TokenBucket sharedBudget = new TokenBucket(SHARED_BURST_COUNT, SHARED_INTERVAL_NS);
     private long nextScanNs;
+    private long scannedPolicyVersion;
     private long nextUnsubscribeNs;
     private long recheckCount;
 
@@ -217,9 +218,10 @@ public final class RefusalWatch<T extends Demand> {
 
     /** Tests the refusals, if that is due. It must precede the step's searches. */
     public void scanRefusals(long nowNs) {
-        if (nowNs < nextScanNs) {
+        if (nowNs < nextScanNs && scannedPolicyVersion == parent.changes().getPolicyVersion()) {
             return;
         }
+        scannedPolicyVersion = parent.changes().getPolicyVersion();
 
         entries.removeIf(Entry::hasEnded);
         long settledNs = nowNs - REPORT_DELAY_NS - 2 * parent.deadlines().getMedianLagNs();

@@ -7,6 +7,7 @@ import io.bulkhead.controller.parent.allocation.RefusalWatch.Relief;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
@@ -38,7 +39,11 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
     }
 
     static int computeRank(Flow flow) {
-        boolean hasPath = !flow.getPaths().isEmpty();
+        // A path that is reported as failed stays live, and impaired, until the report is confirmed.
+        boolean hasPath = false;
+        for (Path path : flow.getPaths()) {
+            hasPath |= path.findImpairment() == null;
+        }
         return Ranks.computeRank(
                 switch (flow.getCause()) {
                     case PATH_FAILURE -> hasPath ? Urgency.DEGRADED : Urgency.DISCONNECTED;
