@@ -27,6 +27,9 @@ public final class Ranks {
     /** The ranks below this are those of repairs. */
     public static final int REPAIR_COUNT = Urgency.REQUESTED.ordinal() * PRIORITY_COUNT;
 
+    /** The first rank of retries and moves. */
+    public static final int FIRST_BACKGROUND = Urgency.REFUSED.ordinal() * PRIORITY_COUNT;
+
     private Ranks() {}
 
     public static int computeRank(Urgency urgency, int priority) {

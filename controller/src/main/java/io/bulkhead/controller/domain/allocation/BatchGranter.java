@@ -15,6 +15,7 @@ import io.bulkhead.protocol.allocation.ReserveRow;
 import io.bulkhead.routing.Credits;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.LegOffer;
+import io.bulkhead.routing.Ranks;
 import io.bulkhead.routing.Reservation;
 import io.bulkhead.routing.Terminal;
 import java.util.LinkedHashSet;
@@ -45,8 +46,11 @@ public final class BatchGranter {
         rows = ReserveReader.readRowsByRank(batch);
     }
 
+    /** Leaves out the retries, most of which fail. */
     public int countRealRequests() {
-        return (int) rows.stream().filter(ReserveRow::isReal).count();
+        return (int) rows.stream()
+                .filter(row -> row.isReal() && row.rank() < Ranks.FIRST_BACKGROUND)
+                .count();
     }
 
     public boolean isFinished() {

@@ -44,11 +44,15 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
         for (Path path : flow.getPaths()) {
             hasPath |= path.findImpairment() == null;
         }
+        FlowTask task = FlowTask.of(flow);
+        if (task.relief != null && task.relief.wasFinal() && task.failedUpdateCount > 0 && task.findMove() == null) {
+            return Ranks.computeRank(getRefusedUrgency(flow), flow.getPriority());
+        }
         return Ranks.computeRank(
                 switch (flow.getCause()) {
                     case PATH_FAILURE -> hasPath ? Urgency.DEGRADED : Urgency.DISCONNECTED;
                     case REQUEST -> Urgency.REQUESTED;
-                    default -> FlowTask.of(flow).findMove() != null ? Urgency.MOVED : getRefusedUrgency(flow);
+                    default -> task.findMove() != null ? Urgency.MOVED : getRefusedUrgency(flow);
                 },
                 flow.getPriority());
     }

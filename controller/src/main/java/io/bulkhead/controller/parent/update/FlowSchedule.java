@@ -30,6 +30,7 @@ final class FlowSchedule {
         FlowTask task = FlowTask.of(flow);
         task.generation++;
         task.resumeNs = FlowTask.NOT_POSTPONED;
+        task.relief = task.relief == null ? null : Relief.NONE;
         scheduleFlow(flow);
     }
 
@@ -71,7 +72,7 @@ final class FlowSchedule {
         }
     }
 
-    /** Ends a suspension. A flow that has been refused twice no longer has the rank of its failure or request. */
+    /** Ends a suspension. The next change of a flow that has been refused twice is a retry, whatever came before. */
     void retryFlow(Flow flow, Relief relief) {
         FlowTask task = FlowTask.of(flow);
         task.relief = relief;
