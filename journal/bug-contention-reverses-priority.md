@@ -29,3 +29,5 @@ For an interior link, each rank would have to await the answers of the one befor
 **No fix was run.** Lower priorities could wait, as [in the warm-up](bug-warm-up-overtakes-urgent-flow.md), but any domain could then delay the repairs of flows that do not cross it.
 
 **Test,** expected to fail: `flowWhoseSourceDomainFailsOverAtTheCutPrecedesLowerPriorities`. `flowFromAnotherDomainPrecedesLowerPriorities` is its control.
+
+[The allocator](allocator.md) has since replaced this scheduling, and the tests pass.

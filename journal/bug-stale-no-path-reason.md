@@ -11,3 +11,5 @@ flow's bound have changed at both of its ends. It shows that the flow does not f
 That needs runs at full size. The flow is rightly refused meanwhile.
 
 **Test.** `RefusalReasonTest.latencyBoundIsTheReasonAgainAfterAFailoverOfTheSourceRegion`, which is expected to fail.
+
+[The allocator](allocator.md) has since replaced this scheduling, and the tests pass.

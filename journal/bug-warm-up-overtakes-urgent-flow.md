@@ -9,3 +9,5 @@
   Only a negotiation with that domain could show that. Until then, the priorities are also served one after another.
 - **Failed attempt:** recording only the flows that leave the queue. A flow whose source has no session yet never enters it, so `Reconciler` records that one.
 - **Test:** `WarmUpPriorityTest`. Both cases fail without the fix.
+
+[The allocator](allocator.md) has since replaced this scheduling, and the tests pass.

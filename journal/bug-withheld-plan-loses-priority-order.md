@@ -15,3 +15,5 @@ The failover of an unrelated domain has the same effect. With 91 flows and a sec
 so a first search of a low priority is admitted before the next search of an urgent flow. No fix was attempted. `cutWithoutAPlanKeepsTheOrderOfPriorities` is expected to fail.
 
 **Test.** `WithheldPlanOrderTest.repairOfAnUnusedLinkBeforeAPlannedCutKeepsTheOrderOfPriorities`, which fails with that fix.
+
+[The allocator](allocator.md) has since replaced this scheduling, and the tests pass.

@@ -111,3 +111,5 @@ One detail is easy to miss: the parent infers bounds between ports from a row, s
 
 The remaining retries have real causes: a cut has room, and several batches start before one flow holds it. A flow that fits negotiates twice, as a
 trial and then with holds. A domain's own refused flows are still all searched again up to five times a second while capacity is being freed.
+
+[The allocator](allocator.md) has since replaced this scheduling.

@@ -1,0 +1,66 @@
+# One allocator
+
+**Problem.** In 0.4.0, priority ordered only the start of a search. A hold went to whoever asked first, so an urgent flow's second round lost to
+another's first, and each fix had added a local wait: 513 queues, a warm-up barrier, yielding, trials, proofs, retry slots and backoff.
+After the fiber cut of `wolders` without plans, 384 flows had lost their capacity to a lower priority, and 150 that fitted were refused.
+
+A model-made prototype of bulk rounds settled 99.3% of that cut's flows in three rounds, with no inversion if evictions were unlimited, and
+1,112 after a lost carrier if they ended with round 6. It had no commit, no late answers and no liars' checks.
+[docs/allocator.md](../docs/allocator.md) describes what was built.
+
+Figures marked *simulated* are single runs of `wolders` in the simulator, without plans, with message delays up to 25 ms. They count no CPU time. Their
+inversions come from a throwaway check of the switches' tables 5 s after the cut. *Real* runs are single runs on 32 cores, on a host whose speed varies by half.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| When does a hold stop being revocable? | At the grant, before the prepare | At the commit: a domain sums the hops of a route, and can no longer tell whose they are. |
+| Who revokes? | Only the parent. A child names victims, and keeps their holds. | A child that drops holds races with the prepare. |
+| Victims on boundary links | None are chosen. Holds are counted by rank, and the grant tests the real ledger. | Lists of holders for each link |
+| The proof of a refusal | The failed search, repeated without the part that has lapsed | A reduced proof, with a search for its dependencies and a replay of its requests |
+| An absent child | Its flows count as unresolved, and delay only those on tight links. | The warm-up's barrier |
+
+## Each change
+
+| Change | Effect |
+| --- | --- |
+| One queue by rank, holds by rank, the wait before the grant, refusals that keep their search | 7 pinned tests pass. Real fiber cut: p99 4.0 s, against 3.5 s. Real carrier cut: 2,046 false refusals at the end, against none. |
+| Refused flows do not count as unresolved, and an end leg is compared only with its own domain's demand | Simulated fiber cut: flows in an update after 1 s fell from 11,900 to 8,100. The reports of free bandwidth, which add waits, arrived in between. |
+| Retries beyond an element's budget wait in order, and hold nothing until they are agreed | A quarter of the size, without a carrier and a fiber: reserved p99 3.1 s to 2.1 s. Real carrier cut: 25 and 63 false refusals in two runs. |
+| One pass over the updates for all timeouts | Not measured alone. The four passes were 5% of the parent's thread. |
+| No flow waits for the retry of a final refusal, and retries start no storm in a domain | `RetryBacklogTest` passes. |
+| A full region's other entries are tried | `FullRegionTest` passes. |
+| A silent endpoint's domain is reported after 1.5 s | `RerouteBoundTest.flowToPausedDomainIsReroutedOrRefused` passes. |
+| A shared budget for retries that shrinks with the lag | Not measured alone. Before it, the real carrier cut had a p99 of 19.5 and 21 s, against 4.8 s, and the real fiber cut 3.3 to 5.9 s. |
+
+## Wrong guesses
+
+- **The sum of all more urgent demand is a usable margin.** The narrowest link of a leg is usually an access link, with a median of 2 Mbit/s free. A third of
+  the cut's flows waited for the whole deadline.
+- **A margin should include the urgent requests since a hold was answered.** That is what the model needs for a strict order. Simulated, 19,500 flows were still in an
+  update after 1 s instead of 10,100, with no fewer inversions (332 against 302). Not kept.
+- **Rank makes trials unnecessary.** With 8,000 refusals, the retries' holds for candidates that failed elsewhere took the last capacity in turn. Each release woke
+  more: 6,000 failed negotiations and 12,000 revocations a second, for 140 successes. The negotiation without holds is what remains of a trial.
+- **An exhausted budget may hide an element's changes.** The most urgent flows used it up again and again, and the others never had a turn.
+- **A rate limit bounds the retries.** It ran on the agreed clock, so a parent that had fallen behind executed every retry of the time that it had to catch up on.
+  The old limit of 512 at a time had been a closed loop.
+- **Victims alone give the order inside a domain.** A correction's rows were computed on the free capacity, so they ruled out other ports at which
+  a less urgent hold could have been displaced. That caused most of 254 simulated inversions. Rows and conditions now count those holds as free.
+
+## A flow that stayed pending for ever
+
+In seed 94001109 of 0.4.0, a liar flapped its ports every 700 ms, so a member of a diversity group that ended in it gained and lost its path. Each change cancelled another
+member's negotiation, 48 times, before the deadline of a stalling domain had ended. A cancellation counted as no failure, and the limit on the pending time needed six.
+Now a cancelled update charges the domain that it waits for, and that limit depends only on time. The seed draws another run today.
+
+## Open
+
+1. **Large shortages.** See the last real runs above. The parent's searches are the limit.
+2. **The tail of a cut.** A fifth of the flows are on nearly full links, and wait until the last urgent negotiation in their domain ends. A child could report its free bandwidth
+   in proportion to the link's share of the storm, or send fresh values for the holds that wait. That would also end the stale values that the model finds.
+3. **A disconnected diverse flow's standby has the rank of its first path,** and takes capacity from more urgent standbys. It needs a rank for each path of a hold.
+4. **A deadline still cancels.** An alternative in parallel needs two holds for one flow key. `RerouteBoundTest.flowIsReroutedBesideFourFlappingDomains` and
+   `FalseRefusalTest.slowHonestRegionCausesNoRefusalBesideAFullDomain` wait for that, and blame is still charged to a region, not to the domain in it.
+5. **Plans** use the allocator for their negotiations, but keep their own order, evictions and withholding, with their pinned tests.
+6. **The work around the allocator** is still one object at a time: about 44 µs of the parent's thread for each flow, simulated. `StalePathTest` needs a credit in `PortLoads`.
