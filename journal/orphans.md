@@ -34,11 +34,20 @@ and a discard at the end after which no hop or reservation may remain. It passed
 - **A put removed an orphan** that a restored region had under the lost key: only an entry without a key was assigned.
 - **A nested region removed a flow during its key change,** in about a quarter of one test's schedules: a command for the new key overtook the deferred assignment.
 - **Seed 156:** a flow waited for a survey that the removal of its match's entry did not trigger.
+- **A deleted predecessor in a region's old log took its successor's match** in every survey, so the successor was never adopted. Sorting the keyed entry first fixed one seed of three.
+  An entry under another key and without paths now matches no flow.
+
+The three seeds of that last find were among 4,000 with three tiers, in a private variant in which 90% of the runs lose disks of domains and of regions, instead of 20% and 15%. None overbooked a link or moved a healthy flow.
+Eight more failed on a flow's latency status. The two of them that were traced came at least 17 s after the last loss.
+
+On real processes on four shared cores, 8,000 flows had a backup of 2,000, and every other group lost its disks. With two and with three tiers, 6,000 orphans were listed 13 s and 19 s after the restore began.
+An import took 3,000 over in 3 s and 6 s, and the others were discarded in about 1 s. The four sampled flows lost no packet. Each figure is from one run.
 
 ## What remains
 
 - A deleted flow returns with an old log, since no switch has a trace of a delete. The alarm says so.
 - A frozen route keeps the capacity of flows that have left it, so a dead switch costs capacity until it is removed. Only a survey could tell that capacity from a lost flow's.
+- During a recovery, no inspection looks for overbooked links of the group itself. Orphans and dead switches, real or invented, can now make that long.
 - With old disks in the domain too, a lost change of a local flow's latency bound leaves no trace in its entry, and is undone.
 - A label collision is tested only with a forged survey. One that a failure hits within the move can take the orphan's path.
 - A pinned flow cannot regain a path that was lost before its domain lost its disks: no store has the links, and no switch the entries.
