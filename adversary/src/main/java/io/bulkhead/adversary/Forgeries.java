@@ -1,13 +1,11 @@
 package io.bulkhead.adversary;
 
-import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.Report;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /** Builds the false messages of a compromised domain from its true ones. */
 final class Forgeries {
@@ -49,7 +47,7 @@ final class Forgeries {
     }
 
     /** Returns costs that are plausible and never the same twice, and the failure of a random route. */
-    static Report createChurn(CostAdvertisement costs, RandomGenerator random) {
+    static Report createChurn(CostAdvertisement costs, SeenLabels labels, RandomGenerator random) {
         CostAdvertisement.Builder changed = costs.toBuilder();
         int extraUs = random.nextInt(500);
         for (int index = 0; index < costs.getPortLatenciesUsCount(); index++) {
@@ -58,18 +56,18 @@ final class Forgeries {
         }
         return Report.newBuilder()
                 .setCosts(changed)
-                .addFailedRoutes(DataPlane.MIN_LABEL + random.nextInt(ACCUSED_ROUTE_COUNT))
+                .addFailedRoutes(labels.getFirstLabel(ACCUSED_ROUTE_COUNT) + random.nextInt(ACCUSED_ROUTE_COUNT))
                 .setUnblockedBandwidths(-1)
                 .build();
     }
 
     /** Declares every boundary link and every route dead, whoever they belong to. */
-    static Report accuseAll() {
+    static Report accuseAll(SeenLabels labels) {
         Report.Builder report = Report.newBuilder();
         for (int port = 0; port < ACCUSED_PORT_COUNT; port++) {
             report.addPorts(PortStatus.newBuilder().setPort(port).setDown(true));
         }
-        IntStream.range(0, ACCUSED_ROUTE_COUNT).forEach(index -> report.addFailedRoutes(DataPlane.MIN_LABEL + index));
+        labels.streamLabels(ACCUSED_ROUTE_COUNT).forEach(report::addFailedRoutes);
         return report.build();
     }
 }

@@ -35,6 +35,7 @@ final class LyingChild implements Controller {
     private final Map<Integer, String> linkIdsByPort;
     private final Controller controller;
     private final DelayedActions stalledInputs = new DelayedActions(STALL_NS);
+    private final SeenLabels seenLabels = new SeenLabels();
     private @Nullable Session session;
     private long nextRepeatNs;
 
@@ -73,6 +74,7 @@ final class LyingChild implements Controller {
             return message;
         }
         Commands commands = message.getCommands();
+        seenLabels.recordCommands(commands);
         for (Tactic tactic : session.tactics()) {
             commands = tactic.rewriteCommands(commands, lies.get().orElse(null), environment.getTimeNs());
         }
@@ -130,7 +132,7 @@ final class LyingChild implements Controller {
     private boolean sendForgeries(Lie lie, Connection<ChildMessage> parent, CostAdvertisement trueCosts, long nowNs) {
         if (lie.behavior() == Behavior.CHURN) {
             for (int count = 0; count < CHURN_MESSAGES_PER_STEP && parent.isWritable(); count++) {
-                sendReport(parent, Forgeries.createChurn(trueCosts, environment.getRandom()));
+                sendReport(parent, Forgeries.createChurn(trueCosts, seenLabels, environment.getRandom()));
             }
             return parent.isWritable();
         }
@@ -138,11 +140,11 @@ final class LyingChild implements Controller {
             nextRepeatNs =
                     nowNs + (lie.behavior() == Behavior.SLOW_CHURN ? SLOW_CHURN_INTERVAL_NS : REPEAT_INTERVAL_NS);
             if (lie.behavior() == Behavior.SLOW_CHURN) {
-                sendReport(parent, Forgeries.createChurn(trueCosts, environment.getRandom()));
+                sendReport(parent, Forgeries.createChurn(trueCosts, seenLabels, environment.getRandom()));
             } else if (lie.behavior() == Behavior.PHANTOM_PORTS) {
                 sendReport(parent, Forgeries.addPhantomPorts(trueCosts));
             } else if (lie.behavior() == Behavior.FALSE_WITNESS) {
-                sendReport(parent, Forgeries.accuseAll());
+                sendReport(parent, Forgeries.accuseAll(seenLabels));
             }
         }
         return false;

@@ -1,9 +1,8 @@
 package io.bulkhead.simulator;
 
-import static io.bulkhead.openflow.DataPlane.MIN_LABEL;
-
 import io.bulkhead.adversary.ForwardingDataPlane;
 import io.bulkhead.adversary.RewritingHandler;
+import io.bulkhead.adversary.SeenLabels;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.domain.NeighbourMessage;
 import io.bulkhead.openflow.DataPlane;
@@ -18,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** Makes compromised domains mutate, withhold and replay their messages, and accuse routes to their neighbours. */
 final class RandomLiar implements DomainWrapper {
@@ -26,6 +24,9 @@ final class RandomLiar implements DomainWrapper {
 
     private final Scheduler scheduler;
     private final MessageMutator mutator;
+    /** Of all domains, which makes the guesses better than those of a real liar. */
+    private final SeenLabels seenLabels = new SeenLabels();
+
     private Set<String> domainIds = Set.of();
     private double lieRate;
 
@@ -57,9 +58,8 @@ final class RandomLiar implements DomainWrapper {
     private byte[] forgeFrame() {
         return NeighbourMessage.newBuilder()
                 .setToken(scheduler.drawChance(0.5) ? 0 : scheduler.getRandom().nextLong())
-                .addAllFailedRoutes(IntStream.range(MIN_LABEL, MIN_LABEL + ACCUSED_ROUTE_COUNT)
-                        .boxed()
-                        .toList())
+                .addAllFailedRoutes(
+                        seenLabels.streamLabels(ACCUSED_ROUTE_COUNT).boxed().toList())
                 .build()
                 .toByteArray();
     }
@@ -69,7 +69,12 @@ final class RandomLiar implements DomainWrapper {
             String domainId, PeerHandler<ParentMessage, ChildMessage> handler) {
         Map<Connection<ChildMessage>, List<ChildMessage>> histories = new HashMap<>();
         return new RewritingHandler<>(
-                handler, (message, receiver) -> receiver.accept(message), (message, connection) -> {
+                handler,
+                (message, receiver) -> {
+                    seenLabels.recordCommands(message.getCommands());
+                    receiver.accept(message);
+                },
+                (message, connection) -> {
                     List<ChildMessage> history = histories.computeIfAbsent(connection, unused -> new ArrayList<>());
                     history.add(message);
                     if (drawLie(domainId)) {

@@ -359,9 +359,15 @@ class LiarRecoveryTest {
     @Test
     void forgedFailuresOfFutureRoutesEndWithTheRelease() {
         ContainmentFixture fixture = createFixture(Liar.REGION, 200, 100_000);
+        FlowSpec earlier = createFlow(2, "a", "e");
+        fixture.putFlow(earlier, 1_000);
+        int label = fixture.getRouteLabel(earlier);
+        fixture.simulation.getOperator().deleteFlow(earlier.getId());
+        fixture.runForMs(1_000);
         Script script = fixture.compromiseDomain("a");
         script.commandFilter = commands -> commands.toBuilder()
-                .addAllFailedRoutes(IntStream.range(1, 1_000).boxed().toList())
+                .addAllFailedRoutes(
+                        IntStream.range(label + 1, label + 1_000).boxed().toList())
                 .build();
         fixture.runForMs(500);
         script.commandFilter = commands -> commands;
@@ -370,6 +376,7 @@ class LiarRecoveryTest {
         FlowSpec flow = createFlow(1, "a", "e");
         fixture.putFlow(flow, 1_000);
 
+        assertThat(fixture.getRouteLabel(flow)).isBetween(label + 1, label + 999);
         assertThat(fixture.deliversPacket(flow)).isTrue();
     }
 }

@@ -83,9 +83,10 @@ class PlanContainmentTest {
         ChainFixture fixture = createFixture(3, DETOURS);
         FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 0);
         FlowSpec other = fixture.putFlow(fixture.createFlow("a", "f"), 5_000);
+        int label = fixture.getRouteLabel(other);
         editPlanReports(fixture.liar.getScript("x"), report -> {
             if (report.hasReady()) {
-                IntStream.range(0, 1_000).forEach(report.getReadyBuilder()::addRejectedLabels);
+                IntStream.range(label - 500, label + 500).forEach(report.getReadyBuilder()::addRejectedLabels);
             }
         });
 
@@ -108,9 +109,10 @@ class PlanContainmentTest {
     private static long countPlanCommitsAfterCut(boolean rejectsEntry) {
         ChainFixture fixture = createFixture(3, DETOURS);
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "f"), 5_000);
+        int label = fixture.getRouteLabel(flow);
         editPlanReports(fixture.liar.getScript("x"), report -> {
             if (rejectsEntry && report.hasReady()) {
-                IntStream.range(0, 1_000).forEach(report.getReadyBuilder()::addRejectedLabels);
+                IntStream.range(label - 500, label + 500).forEach(report.getReadyBuilder()::addRejectedLabels);
             }
         });
 
