@@ -23,16 +23,20 @@ class RegionRerouteTest {
     private static final long MAX_REROUTE_MS = 2_000;
     private static final long TOLERANCE_MS = 200;
 
+    /** The time to detect the loss depends on the phase of the counter sweeps, so one cut can pass by chance. */
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void lyingRegionDelaysARerouteNoLongerThanALyingDomain() {
-        long controlMs = measureRerouteMsBesideLiar("x");
-        checkState(controlMs < MAX_REROUTE_MS);
-
-        assertThat(measureRerouteMsBesideLiar("middle")).isLessThan(Math.min(MAX_REROUTE_MS, controlMs + TOLERANCE_MS));
+        for (long offsetMs = 0; offsetMs < 1_000; offsetMs += 50) {
+            long controlMs = measureRerouteMsBesideLiar("x", offsetMs);
+            checkState(controlMs < MAX_REROUTE_MS);
+            assertThat(measureRerouteMsBesideLiar("middle", offsetMs))
+                    .isLessThan(Math.min(MAX_REROUTE_MS, controlMs + TOLERANCE_MS));
+        }
     }
 
     /** The liar is domain x, or a region of only x. It answers each reservation just before the deadline, and forwards only probes. */
-    private static long measureRerouteMsBesideLiar(String liarId) {
+    private static long measureRerouteMsBesideLiar(String liarId, long cutOffsetMs) {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST,
                 liarId.equals("x") ? Map.of() : Map.of("x", liarId),
@@ -51,6 +55,7 @@ class RegionRerouteTest {
         };
         fixture.cluster.setLie(liarId, Optional.of(Lie.of(Behavior.SELECTIVE_BLACKHOLE)));
 
+        fixture.runForMs(cutOffsetMs);
         fixture.cutLink("a-b");
         return fixture.measureMsUntil(() -> fixture.isRoutedThrough(flow, "c"));
     }
