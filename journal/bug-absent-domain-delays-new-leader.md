@@ -11,5 +11,5 @@ Fixed for the group that plans the flow.
   Less urgent updates [still wait](bug-warm-up-overtakes-urgent-flow.md) for a flow that needs the absent child.
 - **Tests:** `BystanderTest.absentDomainDelaysNoUpdateOfANewLeader` and `newLeaderRefusesNoFlowThatNeedsALateDomain`.
 
-**Still open.** A region's new leader sends its Hello only after its warm-up, since its parent would refuse the flows that need a late domain. It cannot tell the parent
-to defer those refusals. `absentDomainDelaysNoUpdateThroughANewLeaderOfItsRegion` is expected to fail. No attempt was made.
+**Regions.** A region's new leader sent its Hello only after its warm-up, since it could not tell its parent to defer the refusals that a late domain caused.
+[Now it can](allocator-children.md#unknown-is-not-down). Test: `absentDomainDelaysNoUpdateThroughANewLeaderOfItsRegion`.

@@ -1,4 +1,4 @@
-# A domain's failover in a region refuses new flows as `no_path` (open)
+# A domain's failover in a region refuses new flows as `no_path`
 
 **Found by** a model-made tester, on real processes, in 6 of 6 kills of a domain's leader.
 
@@ -12,4 +12,7 @@ but advertises its own without those links. The top group sees an available regi
 that remainder was not traced. For a domain at the region's border, whose unconfirmed link is the top group's, it saw only `no_path`. The change was reverted.
 A whole fix must tell a link in its handshake from one that never confirms, in every tier.
 
-**Test.** `RefusalReasonTest.failoverOfADomainInARegionGivesNoFlowTheReasonNoPath`, which is expected to fail.
+**Fix.** A region says that it awaits a domain while one has no session, or has unconfirmed links in the first 250 ms of its session. The top group then counts the region's links and interior
+as unknown. See [the children's side of the allocator](allocator-children.md#unknown-is-not-down).
+
+**Test.** `RefusalReasonTest.failoverOfADomainInARegionGivesNoFlowTheReasonNoPath`.
