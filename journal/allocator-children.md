@@ -58,6 +58,6 @@ A flag on a region's costs says that it awaits a domain, and a second set of cos
 
 The behavior `false_capacity` and `FalseCapacityTest` lie through each new message.
 
-- A transit liar that denied having room, and then forwarded nothing, got two deadlines: 2,075 ms. Charging the wait to it left 1,330 ms, which is pinned.
+- A transit liar that denied having room, and then forwarded nothing, got two deadlines: 2,075 ms. The wait now counts against its one deadline.
 - When labels began at a pseudorandom value, five lies about the labels from 16 up named no route any more. One test failed and one pin passed, which showed it. They now aim near labels in use.
 - The pin of a lying region's reroute passed by 20 ms and was removed, wrongly: at other phases of the counter sweeps it takes up to 2,080 ms. It now tries 20 phases.
