@@ -183,6 +183,21 @@ class RefusalRetryTest {
         assertThat(reserves).isEmpty();
     }
 
+    /** The holds of a retry that fails in c would make every other retry find b full. */
+    @Test
+    void retryThatFailsHoldsNoCapacity() {
+        ChainFixture fixture = new ChainFixture("200/9000000 a b c e", "200 s b t", "200 u c v");
+        FlowSpec wide = fixture.putFlow(fixture.createFlow("s", "t").setBandwidthKbps(10 * BANDWIDTH_KBPS), 300);
+        FlowSpec refused = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+        fixture.putFlow(fixture.createFlow("u", "v").setBandwidthKbps(10 * BANDWIDTH_KBPS), 300);
+        List<Reserve> reserves = recordReserves(fixture, "b");
+
+        fixture.deleteFlow(wide, 1_000);
+
+        assertThat(fixture.isForwarding(refused)).isFalse();
+        assertThat(reserves).isNotEmpty().allMatch(Reserve::getDryRun);
+    }
+
     /** Returns a live list of the requests to {@code domain} outside any plan. */
     private static List<Reserve> recordReserves(ChainFixture fixture, String domain) {
         List<Reserve> reserves = new ArrayList<>();
