@@ -32,7 +32,7 @@ inversions come from a throwaway check of the switches' tables 5 s after the cut
 | No flow waits for the retry of a final refusal, and retries start no storm in a domain | `RetryBacklogTest` passes. |
 | A full region's other entries are tried | `FullRegionTest` passes. |
 | A silent endpoint's domain is reported after 1.5 s | `RerouteBoundTest.flowToPausedDomainIsReroutedOrRefused` passes. |
-| A shared budget for retries that shrinks with the lag | Not measured alone. Before it, the real carrier cut had a p99 of 19.5 and 21 s, against 4.8 s, and the real fiber cut 3.3 to 5.9 s. |
+| A shared budget for retries that shrinks with the lag | Simulated carrier cut: 123,000 rounds in the first 8 s instead of over 200,000, with other changes in between. Before it, the real carrier cut had a p99 of 19.5 and 21 s, against 4.8 s, and the real fiber cut 3.3 to 5.9 s. |
 
 ## Wrong guesses
 
@@ -56,7 +56,10 @@ Now a cancelled update charges the domain that it waits for, and that limit depe
 
 ## Open
 
-1. **Large shortages.** See the last real runs above. The parent's searches are the limit.
+1. **Large shortages.** The parent's searches are the limit: in the real carrier cut, its helper threads took 7 cores, and the domains were idle. Simulated, 84 refused flows fitted
+   8 s after that cut, while the retries were still catching up. An earlier simulated run ended with 2,500 that the throwaway check could place and a fresh negotiation could not.
+   That is untraced; at a quarter of the size, the domains' ledgers equal their tables. The order fails there too: 8,000 refused standbys would have fitted without
+   those of lower priorities, and so would 100 disconnected flows of priorities 1 to 3. Item 3 and the deadline are the likely causes.
 2. **The tail of a cut.** A fifth of the flows are on nearly full links, and wait until the last urgent negotiation in their domain ends. A child could report its free bandwidth
    in proportion to the link's share of the storm, or send fresh values for the holds that wait. That would also end the stale values that the model finds.
 3. **A disconnected diverse flow's standby has the rank of its first path,** and takes capacity from more urgent standbys. It needs a rank for each path of a hold.
