@@ -52,7 +52,7 @@ final class Planner {
     private final Shortage earlier;
     private final @Nullable TopologyView outsideView;
 
-    /** {@link #earlier} is about new paths only, so it applies once there is no survivor. */
+    /** All of {@link #earlier} applies. */
     private boolean hasAssumedPremises;
 
     private final @Nullable PathRecord initialSurvivor;
@@ -60,7 +60,10 @@ final class Planner {
     private @Nullable Candidate candidate;
     private CutLedger.Snapshot cuts = CutLedger.Snapshot.NONE;
     private int maxRoundCount = MAX_ROUND_COUNT;
+
+    /** The cuts have left no candidate, or corrections know more, or the flow has lost its capacity before its admission. */
     private boolean ignoresCuts;
+
     private int askCount;
     private int answeredCount;
     private boolean isCandidateCompliant;
@@ -91,11 +94,19 @@ final class Planner {
         assumePremises();
     }
 
+    /** The premises are about two new paths. Only those that bound every path apply to the partner of a survivor. */
     private void assumePremises() {
-        if (earlier.problem != null && survivor == null && !hasAssumedPremises) {
-            hasAssumedPremises = true;
-            findings.addPremises(earlier.premises, earlier.problem.srlgConflicts());
+        if (earlier.problem == null || hasAssumedPremises) {
+            return;
         }
+        hasAssumedPremises = survivor == null;
+        ignoresCuts |= !earlier.premises.isEmpty();
+        findings.addPremises(
+                earlier.premises.stream()
+                        .filter(premise -> (survivor == null || premise.bounds().isUnconditional())
+                                && !findings.premises.contains(premise))
+                        .toList(),
+                survivor == null ? earlier.problem.srlgConflicts() : List.of());
     }
 
     void discardHolds() {
@@ -237,6 +248,7 @@ final class Planner {
     }
 
     void recordContention(long[] residualKbps) {
+        ignoresCuts = true;
         IntPredicate hasCapacity = createCapacityTest(residualKbps);
         for (int link = 0; link < residualKbps.length; link++) {
             if (Math.min(residualKbps[link], residualKbps[link ^ 1]) < demand.bandwidthKbps()
@@ -393,6 +405,6 @@ final class Planner {
                 next,
                 survivor == null ? List.of() : List.of(survivor),
                 findings,
-                createFlowCuts(view).createCharge(view, next));
+                ignoresCuts ? CutLedger.Charge.NONE : createFlowCuts(view).createCharge(view, next));
     }
 }

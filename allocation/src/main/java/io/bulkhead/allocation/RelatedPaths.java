@@ -19,6 +19,16 @@ public record RelatedPaths(List<PathRecord> reversePaths, List<GroupPath> groupP
         this(reversePaths, groupPaths, List.of());
     }
 
+    /** Returns these paths, with {@link Sharing#NAMED_SRLGS} for those of the group. */
+    public RelatedPaths ignoreGroupSrlgs() {
+        return new RelatedPaths(
+                reversePaths,
+                groupPaths.stream()
+                        .map(path -> path.withSharing(Sharing.NAMED_SRLGS))
+                        .toList(),
+                replacedPaths);
+    }
+
     /** Returns {@code paths} and the replaced ones. */
     List<PathRecord> addReplacedPaths(List<PathRecord> paths) {
         return replacedPaths.isEmpty()

@@ -26,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
@@ -54,6 +55,10 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
         boolean staysInterior;
 
         boolean isSinglePath;
+
+        /** A trial seeks the provisional path that a disconnected member of a diversity group would get. */
+        boolean ignoresGroupSrlgs;
+
         boolean admitsFaultyLinks;
         boolean avoidsFaultyLinks;
 
@@ -327,7 +332,11 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
                 avoidedDomains,
                 avoidedLinks);
         allocator.beginNegotiation(
-                attempt, new Negotiation(attempt.entry.flow.getSpec(), options, attempt.relatedPaths));
+                attempt,
+                new Negotiation(
+                        attempt.entry.flow.getSpec(),
+                        options,
+                        attempt.ignoresGroupSrlgs ? attempt.relatedPaths.ignoreGroupSrlgs() : attempt.relatedPaths));
     }
 
     private RelatedPaths getRelatedPaths(Entry entry) {
@@ -405,6 +414,10 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
                 && preemptions.evictFor(entry, attempt.queue == initialEntries, refused.shortage())) {
             entry.refusal = null;
             endAttempt(attempt);
+        } else if (mayIgnoreGroupSrlgs(attempt)) {
+            entry.refusal = Objects.requireNonNullElse(entry.refusal, refused.refusal());
+            attempt.ignoresGroupSrlgs = true;
+            beginNegotiation(attempt, nowNs);
         } else if (attempt.isSinglePath) {
             completeEntry(attempt, List.of(), List.of(), nowNs);
         } else if (entry.flow.isDiverse() && entry.findSurvivor() == null) {
@@ -416,6 +429,15 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
                     entry.findSurvivor() == null ? refused.refusal() : FlowRules.toDiversityRefusal(refused.refusal());
             completeEntry(attempt, List.of(), List.of(), nowNs);
         }
+    }
+
+    /** A real plan leaves that last try to the update that checks its refusal. */
+    private boolean mayIgnoreGroupSrlgs(EntryAttempt attempt) {
+        return isTrial
+                && !attempt.ignoresGroupSrlgs
+                && !attempt.relatedPaths.groupPaths().isEmpty()
+                && attempt.entry.findSurvivor() == null
+                && (attempt.isSinglePath || !attempt.entry.flow.isDiverse());
     }
 
     /** The overlay's changes travel in the same Commands as the release of the holds. */

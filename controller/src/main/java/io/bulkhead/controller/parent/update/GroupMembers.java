@@ -28,13 +28,7 @@ final class GroupMembers {
             return PinnedPaths.getRelatedPaths(update.flow, update.restoration.lostPath());
         }
         RelatedPaths related = FlowRules.getRelatedPaths(update.flow);
-        return update.ignoresGroupSrlgs
-                ? new RelatedPaths(
-                        related.reversePaths(),
-                        related.groupPaths().stream()
-                                .map(path -> path.withSharing(RelatedPaths.Sharing.NAMED_SRLGS))
-                                .toList())
-                : related;
+        return update.ignoresGroupSrlgs ? related.ignoreGroupSrlgs() : related;
     }
 
     /** A pinned flow could never leave the path that it would get. */
