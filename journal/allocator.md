@@ -32,7 +32,7 @@ inversions come from a throwaway check of the switches' tables 5 s after the cut
 | No flow waits for the retry of a final refusal, and retries start no storm in a domain | `RetryBacklogTest` passes. |
 | A full region's other entries are tried | `FullRegionTest` passes. |
 | A silent endpoint's domain is reported after 1.5 s | `RerouteBoundTest.flowToPausedDomainIsReroutedOrRefused` passes. |
-| A shared budget for retries that shrinks with the lag | Simulated carrier cut: 123,000 rounds in the first 8 s instead of over 200,000, with other changes in between. Before it, the real carrier cut had a p99 of 19.5 and 21 s, against 4.8 s, and the real fiber cut 3.3 to 5.9 s. |
+| A shared budget for retries that shrinks with the lag | Simulated carrier cut: 119,000 rounds in the first 5 s instead of 237,000, with other changes in between. Before it, the real carrier cut had a p99 of 19.5 and 21 s, against 4.8 s, and the real fiber cut 3.3 to 5.9 s. |
 
 ## Wrong guesses
 
