@@ -34,6 +34,7 @@ and a discard at the end after which no hop or reservation may remain. It passed
 - **A put removed an orphan** that a restored region had under the lost key: only an entry without a key was assigned.
 - **A nested region removed a flow during its key change,** in about a quarter of one test's schedules: a command for the new key overtook the deferred assignment.
 - **Seed 156:** a flow waited for a survey that the removal of its match's entry did not trigger.
+- **A region undid a lost modification,** as a model-made tester showed on Open vSwitch. The parent had assigned the flow while its switch was unread, so the region took the later entry for it. No flow at an unread switch is assigned now.
 - **A deleted predecessor in a region's old log took its successor's match** in every survey, so the successor was never adopted. Sorting the keyed entry first fixed one seed of three.
   An entry under another key and without paths now matches no flow.
 

@@ -151,6 +151,38 @@ class OrphanTest {
         assertRecovered();
     }
 
+    /** The region lists the flows of its old log before it can see their entries. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostModificationAtALateSwitchOutlastsAFailover(boolean hasRegions) {
+        start(hasRegions, "200 a b c d");
+        List<FlowSpec> flows = Stream.of("d", "b", "a")
+                .map(destination -> chain.putFlow(chain.createFlow("a", destination), 500))
+                .toList();
+        watchedFlows.addAll(flows);
+        saveBackups();
+        flows.forEach(flow -> chain.putFlow(flow.toBuilder().setBandwidthKbps(900), 500));
+        Host ingress = chain.fabric.getDomainSwitches("a").get(0).getHost();
+        ingress.setIsolated(true);
+        loseState(Loss.OLD_DISKS);
+
+        for (int count = 0; count < 2; count++) {
+            ingress.setIsolated(true);
+            restartParent();
+            ingress.setIsolated(false);
+            chain.runForMs(8_000);
+
+            assertThat(listOrphans()).map(Orphan::getBandwidthKbps).containsExactly(900, 900, 900);
+        }
+        new OrphanClient(chain).discardAllOrphans();
+        chain.runForMs(8_000);
+
+        assertThat(flows)
+                .map(flow -> chain.getRecord(flow).getPaths(0).getBandwidthKbps())
+                .containsOnly(100);
+        assertRecovered();
+    }
+
     /** Each tier has another revision: none, the first, and the second. */
     @Test
     void putTakesOverAFlowThatItsRegionKnowsFromAnEarlierRevision() {

@@ -18,6 +18,7 @@ import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.SurveyedFlow;
@@ -210,17 +211,16 @@ public final class StateRecovery {
             if (isRegion() && (acceptsUnknownFlows || knownMatches.contains(match))) {
                 source.pendingFlows.put(flow.getRequest().getFlowKey(), flow);
                 hasNewUnknownFlow |= source.unknownFlows.put(match, flow) == null;
-            } else if (isRegion() && startsAtUnreadEndpoint(flow)) {
+            } else if (isRegion() && startsAtUnreadEndpoint(flow.getRequest())) {
                 // A domain lists an adopted flow before its switch is ready. The survey that follows has progress.
                 source.pendingFlows.put(flow.getRequest().getFlowKey(), flow);
             }
         }
     }
 
-    private boolean startsAtUnreadEndpoint(SurveyedFlow flow) {
-        EndpointEntry endpoint = context.parent
-                .topology()
-                .findEndpoint(flow.getRequest().getSpec().getSource());
+    private boolean startsAtUnreadEndpoint(Ingress request) {
+        EndpointEntry endpoint =
+                context.parent.topology().findEndpoint(request.getSpec().getSource());
         return endpoint != null && Objects.requireNonNull(surveys).isEndpointUnread(endpoint);
     }
 
@@ -254,7 +254,11 @@ public final class StateRecovery {
         // A region that has lost state too confirms a flow only once this group has assigned it.
         Set<Long> unassignedKeys = new HashSet<>();
         if (child.isRegion) {
-            hello.getAdoptedFlowsList().forEach(flow -> unassignedKeys.add(flow.getFlowKey()));
+            // It would give an assigned flow whatever entry its unread switch turns out to have, even a later
+            // request's.
+            hello.getAdoptedFlowsList().stream()
+                    .filter(flow -> !startsAtUnreadEndpoint(flow))
+                    .forEach(flow -> unassignedKeys.add(flow.getFlowKey()));
             getSource(child)
                     .unknownFlows
                     .values()
