@@ -52,3 +52,4 @@ An import took 3,000 over in 3 s and 6 s, and the others were discarded in about
 - With old disks in the domain too, a lost change of a local flow's latency bound leaves no trace in its entry, and is undone.
 - A label collision is tested only with a forged survey. One that a failure hits within the move can take the orphan's path.
 - A pinned flow cannot regain a path that was lost before its domain lost its disks: no store has the links, and no switch the entries.
+- Seed 98002530 with three tiers: a region sent a reservation 6 ms before the flow's assignment, which waits for a commit. The domain could not credit the flow's own paths, and nothing lifted the refusal. Not fixed.
