@@ -178,6 +178,32 @@ class OverloadTest {
                 .isLessThan(1_200);
     }
 
+    /** The first flow's entry crosses x, so the activation waits for that domain, and all updates with it. */
+    @Test
+    void stallOfTheParentDelaysNoActivationAfterIt() {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST.withSettings(Settings.DEFAULTS.withPlans(3, 1)), "200 a b e", "400 a x e", "600 a c e");
+
+        fixture.putFlow(fixture.createFlow("a", "e"), 20_000);
+        Group parent = fixture.cluster.getGroup(Network.PARENT_GROUP);
+
+        // Each child has an unanswered command when the stall begins.
+        parent.setMessageDelay(150 * MS);
+        fixture.runForMs(300);
+        parent.injectFault(Group.Fault.PAUSE, 1_200 * MS, true);
+        parent.setMessageDelay(0);
+        fixture.runForMs(1_300);
+        fixture.cluster.getGroup("x").injectFault(Group.Fault.ISOLATE, 60_000 * MS, true);
+        fixture.cutLink("a-b");
+        fixture.runForMs(20);
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("x"), 0);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isRoutedThrough(bystander, "c")))
+                .isLessThan(2_000);
+
+        assertThat(fixture.getParentMetric("bulkhead_plan_activations_total")).isOne();
+    }
+
     private static List<String> recordComplaints(ChainFixture fixture, List<FlowSpec> flows) {
         List<String> complaints = new ArrayList<>();
         fixture.repeatTask(

@@ -400,7 +400,7 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
             }
             return;
         }
-        long waitNs = nowNs - demand.getRoundStartNs() - context.deadlines().getCongestionNs();
+        long waitNs = context.deadlines().getWaitNs(demand.getRoundStartNs());
         if (waitNs <= context.environment().getSettings().deadlineNs() / 2) {
             return;
         }

@@ -81,6 +81,11 @@ public final class Deadlines {
         return LAG_MULTIPLE * medianLagNs + backlogNs;
     }
 
+    /** As {@link #getCongestionNs}, without this controller's past stalls. For a wait during which {@link #getWaitNs} stands still. */
+    public long getRunningCongestionNs() {
+        return LAG_MULTIPLE * runningLagNs + backlogNs;
+    }
+
     public long getMedianLagNs() {
         return medianLagNs;
     }

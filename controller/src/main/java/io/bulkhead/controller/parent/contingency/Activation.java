@@ -165,7 +165,7 @@ final class Activation {
             publishRefusals(commits, nowNs);
         }
         boolean isOverdue = nowNs - startNs
-                > parent.getSettings().deadlineNs() / 3 + parent.deadlines().getCongestionNs();
+                > parent.getSettings().deadlineNs() / 3 + parent.deadlines().getRunningCongestionNs();
         if (isLogged
                 && hasNewReady
                 && (awaitedDomains.isEmpty()

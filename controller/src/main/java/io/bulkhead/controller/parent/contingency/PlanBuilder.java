@@ -486,10 +486,9 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
     }
 
     void checkTimeouts(long nowNs) {
-        long timeoutNs =
-                parent.getSettings().endpointTimeoutNs() + parent.deadlines().getCongestionNs();
+        long timeoutNs = parent.getSettings().endpointTimeoutNs();
         for (EntryAttempt attempt : attempts.stream()
-                .filter(candidate -> nowNs - candidate.getRoundStartNs() > timeoutNs)
+                .filter(candidate -> parent.deadlines().getWaitNs(candidate.getRoundStartNs()) > timeoutNs)
                 .toList()) {
             int domain = attempt.findOutstandingDomain(candidate -> true);
             if (domain >= 0) {
