@@ -24,7 +24,7 @@ class SmallLatencyExcessTest {
     void varyingDelayThatAlwaysExceedsTheBoundIsFound() {
         varyDelay(54, 64);
         fixture.runForMs(45_000);
-        assertUnverified(54, 64);
+        assertUnverified(50, 64);
     }
 
     /** As that of a queue, or of a busy machine. */
@@ -65,7 +65,7 @@ class SmallLatencyExcessTest {
         fixture.fabric.getSwitches().forEach(node -> node.getHost().setMessageDelay(20 * MS));
         fixture.fabric.setExtraLatency(fixture.getWire("a-b"), 80 * MS);
         fixture.runForMs(60_000);
-        assertUnverified(75, 81);
+        assertUnverified(51, 81);
     }
 
     /** No sample proves more than the claimed latency, and only the round trips show the excess. */

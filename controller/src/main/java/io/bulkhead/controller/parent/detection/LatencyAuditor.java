@@ -70,6 +70,9 @@ public final class LatencyAuditor {
     /** An audit's floor is its lower quartile less this, for the scheduling delays of busy machines, which can last. */
     private static final long FLOOR_TOLERANCE_NS = 10 * Timing.MS;
 
+    /** A domain and a region may each hold the report of a marker back this long, half of which counts as latency. */
+    private static final long REPORT_DELAY_NS = 20 * Timing.MS;
+
     private static final FlowHealth SLOW_HEALTH = FlowHealth.newBuilder()
             .setLevel(FlowHealth.Level.DEGRADED)
             .setCause(FlowHealth.Cause.LATENCY_EXCEEDED)
@@ -141,9 +144,9 @@ public final class LatencyAuditor {
             this.startNs = startNs;
         }
 
-        /** Returns the latency if each control connection is as slow in one direction as in the other. */
+        /** Returns a lower bound of the latency if each control connection is as slow in one direction as in the other. */
         long getCompensatedDelayNs(long arrivalNs, long markerNs) {
-            return limitDelay(arrivalNs - markerNs) + markerRoundTripNs / 2;
+            return limitDelay(arrivalNs - markerNs) + markerRoundTripNs / 2 - REPORT_DELAY_NS;
         }
     }
 
