@@ -44,13 +44,14 @@ Deadlines grew by four times the median child's lag, which rose at once and deca
 
 - A stall of the parent left only the few children with an open command late, so the median stayed low and those children were blamed.
 - When the median did rise, the stall lengthened the *following* deadlines by four times its duration. In an activation the lag does not even decay, so after a change of leader of 1.2 s, a plan
-  waited 0.33 s + 4 × 1.2 s for an isolated domain. That matches the 350 bystanders that were down for 5.5 s.
+  waited 0.33 s + 4 × 1.2 s for an isolated domain. All other updates wait for an activation. In the simulator, an unrelated flow then took 5.15 s, and now takes 1.65 s.
+  That matches the 350 bystanders that were down for 5.5 s, though no run on real processes repeated it.
 - Health allowed for at most 1 s of it, so a backlog of 3 s rewrote every flow as `unknown`, which added to the backlog.
 
 Now one clock measures a child's time. It stops in the parent's stalls, and slows with the median lag, itself measured without those stalls. Absent children no longer count as prompt.
 Letting the leader report its execution backlog was rejected, since a lying leader could lengthen every deadline.
 
-With a cut, two isolated domains and a change of leader, the slowest bystanders took 3.8 s before and 4.2 s after, in one run each. Neither activated a plan. Of that time, the change of leader took 1.1 s, confirming the late reports 1.1 s,
+With a cut, two isolated domains and a change of leader, the slowest bystanders took 3.8 s before and 4.2 s after, in one run each. Neither log shows an activation, and the second run preceded the fix for those. Of that time, the change of leader took 1.1 s, confirming the late reports 1.1 s,
 and the end of the isolated sessions 0.3 s more; the rest was negotiation on saturated cores. On starved cores the change of leader alone took 5 s.
 
 ## Not traced

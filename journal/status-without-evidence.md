@@ -25,6 +25,8 @@ An audit's sample is a lower bound, which each control connection's delay lowers
 | Each domain reports its ping's round trip | It misses slow connections to the parent, and needs a field in two tiers. |
 | A second marker without that correction (chosen) | One more ping for each sample, and no change of the protocol. |
 
+The estimate was first taken for unbiased. But children pace their reports, which added up to 8 ms, and 2 of 1,000 seeds with regions ended with a healthy flow `degraded`. It now omits 20 ms, so an excess below that can hide behind slow control connections.
+
 The estimate must exceed the bound in four consecutive audits, since a busy machine delays probes too. In the simulator, 57 ms against a bound of 50 ms, 54 to 64 ms, and 40 ms against 10 ms behind
 control connections of 30 ms each way all show within 45 s. A delay that varies from 40 to 70 ms does not.
 
