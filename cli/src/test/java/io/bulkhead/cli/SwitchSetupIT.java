@@ -57,6 +57,7 @@ class SwitchSetupIT {
             cd "$directory/single/switches-west"
             """;
 
+    /** Counts segments at both ends, because TCP also retransmits those that are only late. The last may still be in flight. */
     private static final String MEASUREMENTS = """
             ovs-vsctl set Interface eth1 bfd:enable=false
             ovs-ofctl -O OpenFlow13 add-flow br0 in_port=1,actions=output:2
@@ -64,7 +65,14 @@ class SwitchSetupIT {
             ip netns exec host1 socat -u TCP-LISTEN:5000 /dev/null &
             for _ in $(seq 20); do head -c 8000 /dev/zero; sleep 0.05; done |
                 timeout 10 ip netns exec host2 socat -u - TCP:10.1.0.1:5000,retry=20,interval=0.1 || true
-            echo "retransmissions=$(ip netns exec host2 nstat -saz TcpRetransSegs | awk 'END {print $2}')"
+            read_counter() { ip netns exec $1 nstat -saz $2 | awk 'END {print $2}'; }
+            for _ in $(seq 30); do
+                received_count=$(($(read_counter host1 TcpInSegs) + $(read_counter host2 TcpInSegs)))
+                sent_count=$(($(read_counter host2 TcpOutSegs) + $(read_counter host2 TcpRetransSegs) + $(read_counter host1 IpOutRequests)))
+                [ $received_count = $sent_count ] && break
+                sleep 0.1
+            done
+            echo "lost_segments=$((sent_count - received_count))"
             timeout 2 socat -u UDP-RECV:6000 - >/run/received &
             sleep 0.5
             for number in 1 2; do
@@ -102,7 +110,7 @@ class SwitchSetupIT {
     @Test
     void documentedSetupLosesNoTcpSegmentAndExposesNoIpStack() throws Exception {
         assertThat(runSuccessfully(SWITCH_HOST + readRecipe() + MEASUREMENTS))
-                .contains("retransmissions=0\n", "stack_datagrams=0 addresses=0\n");
+                .contains("lost_segments=0\n", "stack_datagrams=0 addresses=0\n");
     }
 
     /** Shows that the measurements find both faults. */
@@ -111,7 +119,7 @@ class SwitchSetupIT {
         String recipe = readRecipe().replaceAll("(?m)^ *(ethtool|tc filter add dev \\$port) .*\n", "");
 
         assertThat(runSuccessfully(SWITCH_HOST + recipe + MEASUREMENTS))
-                .containsPattern("retransmissions=[1-9]")
+                .containsPattern("lost_segments=[1-9]")
                 .containsPattern("stack_datagrams=[1-9]");
     }
 

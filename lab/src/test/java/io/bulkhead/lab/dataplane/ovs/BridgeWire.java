@@ -2,6 +2,7 @@ package io.bulkhead.lab.dataplane.ovs;
 
 import io.bulkhead.softswitch.pipeline.Messages;
 import java.io.IOException;
+import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -14,16 +15,22 @@ import java.util.concurrent.locks.LockSupport;
 final class BridgeWire implements DrivenSwitch.Wire, AutoCloseable {
     private static final byte HELLO_TYPE = 0;
 
+    private final UnixDomainSocketAddress address;
     private final SocketChannel channel;
     private final ByteBuffer input = ByteBuffer.allocate(1 << 20);
 
     BridgeWire(Path socket) throws IOException {
-        channel = SocketChannel.open(UnixDomainSocketAddress.of(socket));
-        channel.configureBlocking(false);
+        address = UnixDomainSocketAddress.of(socket);
+        channel = SocketChannel.open(StandardProtocolFamily.UNIX);
     }
 
     @Override
     public void sendMessage(byte[] message) throws IOException {
+        if (!channel.isConnected()) {
+            // Open vSwitch closes a connection that sends no hello for a second, which loading the driver can take.
+            channel.connect(address);
+            channel.configureBlocking(false);
+        }
         ByteBuffer output = ByteBuffer.wrap(message);
         while (output.hasRemaining()) {
             channel.write(output);

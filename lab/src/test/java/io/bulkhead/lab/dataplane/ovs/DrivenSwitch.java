@@ -48,8 +48,6 @@ final class DrivenSwitch implements DataPlane.Listener, SwitchChannel {
         this.wire = wire;
         driver = new SwitchDriver(inventory, events::add);
         session = driver.openSession(this);
-        // Open vSwitch closes a connection that sends no hello for a second.
-        exchangeMessages();
     }
 
     DataPlane openDataPlane() {

@@ -112,7 +112,6 @@ class OvsQueuesIT {
         try (OvsTopology topology = OvsTopology.build(NETWORK, directory);
                 PacketSocket sender = PacketSocket.openSender(topology.getHostNamespace(0));
                 PacketSocket capture = PacketSocket.openCapture(topology.getDomainNamespace(0));
-                // Last, because Open vSwitch waits only a second for the hello.
                 BridgeWire wire = new BridgeWire(topology.getManagementSocket(0))) {
             DrivenSwitch bridge = new DrivenSwitch(INVENTORY, wire);
             DataPlane dataPlane = bridge.openDataPlane();
