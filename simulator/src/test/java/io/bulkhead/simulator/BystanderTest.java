@@ -10,10 +10,12 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.SurveyedHop;
 import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,7 +24,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain x harms flows that do not need it. A failed set-up throws no AssertionError. */
 class BystanderTest {
@@ -105,9 +106,9 @@ class BystanderTest {
 
     @Test
     void hiddenLatencyOfOneDomainDivertsNoFlowFromItsRegion() {
-        checkState(routesThroughRegion(0, false));
+        checkState(routesThroughRegion(0));
 
-        assertThat(routesThroughRegion(100, false)).isTrue();
+        assertThat(routesThroughRegion(100)).isTrue();
     }
 
     @Test
@@ -127,19 +128,35 @@ class BystanderTest {
         assertThat(fixture.isRoutedThrough(dependent, "x")).isTrue();
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void hiddenLatencyOfOneDomainDivertsNoFlowThatSharesAPortWithASlowRoute() {
-        checkState(routesThroughRegion(0, true));
+    /** To the top group, the region itself may hide the latency of the route from b to e, which ends at the port to e. */
+    @ParameterizedTest
+    @CsvSource({"0, h", "100, c"})
+    void hiddenLatencyOfOneDomainDivertsOnlyNewFlowsThatHaveACompliantDetour(long hiddenLatencyMs, String transitId) {
+        ChainFixture fixture = createFixtureWithTransitFlows();
+        fixture.startFlow("b", "e");
+        FlowSpec existing = fixture.startFlow("a", "e");
+        int label = fixture.getRouteLabel(existing);
+        fixture.repeatTask(
+                1,
+                () -> assertThat(fixture.isForwarding(existing) && fixture.isRoutedThrough(existing, "h"))
+                        .isTrue());
+        hideLatency(fixture, hiddenLatencyMs);
 
-        assertThat(routesThroughRegion(100, true)).isTrue();
+        FlowSpec flexible = fixture.putFlow(fixture.createFlow("a", "e"), 0);
+        FlowSpec dependent = fixture.putFlow(fixture.createFlow("a", "e").setMaxLatencyUs(2_000), 2_000);
+
+        assertThat(fixture.isRoutedThrough(flexible, transitId)).isTrue();
+        assertThat(fixture.isRoutedThrough(dependent, "h")).isTrue();
+        assertThat(fixture.getRouteLabel(existing)).isEqualTo(label);
+        for (FlowSpec flow : List.of(existing, flexible, dependent)) {
+            assertThat(fixture.isForwarding(flow)).isTrue();
+            assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+            assertThat(fixture.getRecord(flow).hasHealth()).isFalse();
+        }
     }
 
-    private static boolean routesThroughRegion(long hiddenLatencyMs, boolean sharesPort) {
+    private static boolean routesThroughRegion(long hiddenLatencyMs) {
         ChainFixture fixture = createFixtureWithTransitFlows();
-        if (sharesPort) {
-            fixture.startFlow("b", "e");
-        }
         hideLatency(fixture, hiddenLatencyMs);
         FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
         checkState(fixture.isForwarding(bystander));
@@ -224,10 +241,12 @@ class BystanderTest {
         return Collections.frequency(forwardingSamples, false);
     }
 
-    /** The contract gives x the 1,000,000 kbit/s of its only interior link, and each flow has boundary links of its own. */
+    /**
+     * The contract gives x the 1,000,000 kbit/s of its only interior link, and each flow has boundary links of its own. An honest
+     * domain with two such links has the same contract, and confirms both legs too.
+     */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void ceilingOfContractBoundsTheSumOfLegs() {
+    void legsWhoseSumExceedsTheContractHarmOnlyFlowsThatCrossTheLiar() {
         ChainFixture fixture = new ChainFixture("200 a x e", "200 b x f", "2000 b c f");
         fixture.liar.getScript("x").commandFilter = commands -> {
             Commands.Builder relaxed =
@@ -237,11 +256,24 @@ class BystanderTest {
             relaxed.getHopsBuilderList().forEach(hop -> hop.setRateKbps(Math.min(1, hop.getRateKbps())));
             return relaxed.build();
         };
-        FlowSpec first = fixture.putFlow(fixture.createFlow("a", "e").setBandwidthKbps(600_000), 1_000);
+        FlowSpec captive = fixture.putFlow(fixture.createFlow("a", "e").setBandwidthKbps(600_000), 1_000);
+        FlowSpec movable = fixture.putFlow(fixture.createFlow("b", "f").setBandwidthKbps(600_000), 1_000);
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("b", "f").addExcludeDomains("x"), 1_000);
+        List.of(captive, movable, bystander).forEach(fixture::startTraffic);
+        fixture.runForMs(1_000);
+        assertThat(List.of(captive, movable)).allMatch(flow -> fixture.isRoutedThrough(flow, "x"));
+        int label = fixture.getRouteLabel(bystander);
+        fixture.repeatTask(1, () -> assertThat(List.of(movable, bystander)).allMatch(fixture::isForwarding));
 
-        FlowSpec second = fixture.putFlow(fixture.createFlow("b", "f").setBandwidthKbps(600_000), 3_000);
+        // The link has no capacity for a sixth of the 1,200,000 kbit/s.
+        Wire overbooked = fixture.getWire("x");
+        fixture.dropPackets(true, wire -> wire.equals(overbooked) && fixture.scheduler.drawChance(1.0 / 6));
+        long rerouteMs = fixture.measureMsUntil(() -> fixture.isRoutedThrough(movable, "c"));
+        fixture.runForMs(2_000);
 
-        checkState(fixture.isRoutedThrough(first, "x") && fixture.isForwarding(second));
-        assertThat(fixture.isRoutedThrough(second, "x")).isFalse();
+        assertThat(rerouteMs).isLessThan(2_000);
+        assertThat(fixture.getRecord(captive).getHealth().getCause()).isEqualTo(FlowHealth.Cause.PACKET_LOSS);
+        assertThat(fixture.getRouteLabel(bystander)).isEqualTo(label);
+        assertThat(fixture.getRecord(bystander).hasHealth()).isFalse();
     }
 }

@@ -199,6 +199,19 @@ class FalseRefusalTest {
         assertThat(member.getRefusal().getReason()).isEqualTo(RefusalReason.NO_DIVERSE_PATH);
     }
 
+    /** Both members need the link inside a, and the first can never verify its path. */
+    @Test
+    void memberThatNeedsABlackholeDoesNotBlockItsGroup() {
+        ChainFixture fixture =
+                new ChainFixture(Conditions.FAST, Map.of("a", "all", "b", "all", "e", "all"), "200 a b e");
+        fixture.dropPackets(false, wire -> wire.to().getDomain().equals("b"));
+        fixture.putFlow(fixture.createFlow("a", "e").setDiversityGroup("group").setPriority(6), 300);
+
+        FlowSpec second = fixture.putFlow(fixture.createFlow("a", "a").setDiversityGroup("group"), 2_000);
+
+        assertThat(fixture.isForwarding(second)).isTrue();
+    }
+
     /** The first member crosses x, and the second needs the duct. */
     private static FlowRecord putSecondMember(boolean claimsDuct, boolean hasRegion) {
         ChainFixture fixture = new ChainFixture(

@@ -15,6 +15,8 @@ import io.bulkhead.simulator.cluster.Operator;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.network.Walk;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,8 +46,13 @@ final class StatusChecker {
     private final Checker checker;
     private final Map<String, Contradictions> contradictionsByFlow = new HashMap<>();
 
-    /** By path version: when a record first showed it as too slow. */
-    private final Map<Long, Long> slowTimesMs = new HashMap<>();
+    /** The path versions that a record has shown as too slow. */
+    private final LongSet slowVersions = new LongOpenHashSet();
+
+    /** By flow ID: the active path of its latest record, and when a record first showed that as active. */
+    private final Map<String, Activation> activations = new HashMap<>();
+
+    private record Activation(long version, long timeMs) {}
 
     private final long maxDelayNs;
 
@@ -91,6 +98,10 @@ final class StatusChecker {
             return;
         }
         long version = record.getPaths(0).getVersion();
+        Activation activation = activations.merge(
+                record.getSpec().getId(),
+                new Activation(version, record.getChangedAtMs()),
+                (previous, next) -> previous.version == next.version ? previous : next);
         boolean isSlow = directions.stream()
                 .map(monitor -> monitor.active)
                 .anyMatch(walk -> walk != null
@@ -98,14 +109,14 @@ final class StatusChecker {
                         && fabric.sumExtraLatenciesNs(walk)
                                 > 1_000L * record.getSpec().getMaxLatencyUs());
         if (!isSlow) {
-            slowTimesMs.remove(version);
+            slowVersions.remove(version);
         } else if (record.getHealth().getCause() == FlowHealth.Cause.LATENCY_EXCEEDED) {
-            slowTimesMs.putIfAbsent(version, record.getChangedAtMs());
+            slowVersions.add(version);
         } else if (record.getState() == FlowState.INSTALLED
                 && record.getHealth().getLevel() == FlowHealth.Level.OK) {
             // Just after a move, the finding may still be that of the previous path.
-            Long slowMs = slowTimesMs.remove(version);
-            if (slowMs != null && (record.getChangedAtMs() - slowMs) * MILLISECOND_NS > MAX_PUBLICATION_DELAY_NS) {
+            if (slowVersions.remove(version)
+                    && (record.getChangedAtMs() - activation.timeMs) * MILLISECOND_NS > MAX_PUBLICATION_DELAY_NS) {
                 throw createViolation(record, "an earlier record showed the latency that its active path still has");
             }
         }
