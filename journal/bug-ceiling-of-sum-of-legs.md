@@ -1,8 +1,8 @@
 # A liar can confirm legs whose sum exceeds its contract's ceiling
 
-**Open. No fix exists without a new format of contracts.** This is a proof, and no code was run.
+**A limit. No fix exists without a new format of contracts.** This is a proof, and no code was run.
 
-**Found by** a [model-made review](containment-review-3.md). `BystanderTest.ceilingOfContractBoundsTheSumOfLegs` is expected to fail.
+**Found by** a [model-made review](containment-review-3.md). Its pinned test has been [replaced](replaced-tests.md).
 
 **Cause.** A [contract](contracts.md) has the shortest and the widest path between each two ports, and nothing else.
 
