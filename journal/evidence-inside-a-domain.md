@@ -62,3 +62,17 @@ The review expected this to replace the loopback check of disconnected switches.
 | those, and legs | 0.60, 0.53, 0.50 | 0.130, 0.118, 0.109 | 1.34, 1.20, 1.13 |
 
 The machine's speed drifted. Relative to the parent, the domains need 6% more for tokens and ports, and 10% with legs. The full size was not measured, nor what audits that no longer yield cost a reroute.
+
+## Healthy links down on one machine
+
+On 154a9aa8, with eight Open vSwitch labs side by side on 32 virtual cores, ten fault scenarios failed. Seven showed links down, two raised a
+`flapping` alarm after a relay was inserted into a link, and one found a flow without a path. No logs were kept. The cause is unknown.
+
+| Guess | Measurement on another machine | Result |
+| --- | --- | --- |
+| One replugged cable counts as several outages | `ovs-ofctl monitor` on both bridges, for a port that is deleted and added, and for a lost signal | One outage at each end. A port is `LIVE` only once BFD is up. |
+| Tokens of full size or the queues delay BFD | The nine short scenarios on fc26c84b, each on 4 cores | All pass. |
+| A starved daemon, or a bug that was fixed since | The same on 154a9aa8, each on one core (the probe flood on two), up to seven at once, at a load average of 120 to 230 | All pass. No BFD session expired. |
+
+Not tested: pauses of that machine's virtual cores by its host. A pause of three BFD intervals takes a link down. The next run there should keep each `ovs-vswitchd.log`,
+which has the BFD diagnostics and the long poll intervals.
