@@ -49,7 +49,7 @@ All six proofs hold. Each limit is in [Security](../docs/security.md#limits), th
 | `restartsInterruptedCopyOnAnotherGateway` | An interrupted first copy starts again, instead of resuming. |
 | `UpgradeIT` from 0.2.0 | A new transit flow is refused until `bulkhead upgrade` has run. |
 
-## Changed set-ups, with the same assertions
+## Changed set-ups and measurements
 
 | Test | Verdict |
 | --- | --- |
@@ -57,6 +57,7 @@ All six proofs hold. Each limit is in [Security](../docs/security.md#limits), th
 | `catchesRetireBeforeDrain` has slower links | Accepted: it tests the checker, which needs a packet in flight. The earlier body also passes. |
 | `blackholeIsExcludedUntilItDeliversAgain` excludes a domain | Accepted on its author's reason, a working detour through the suspect. The earlier body fails if probes are dropped too: the domain shows `healthy` again. That run was not traced. |
 | `readCauseOfRegionDrain` injects its fault 1 ms later, and lost two pins | Accepted: the earlier body also passes. |
+| `SwitchSetupIT` counts lost TCP segments instead of retransmissions | As strict: it requires zero in both directions, and its control still needs a loss. Read, not run. |
 | The tests of restores discard the orphans | As strict: most also assert forwarding before the discard. |
 
 The tests of the children's token fingerprints, and of retries that began under 0.3.0, were deleted with their code.
