@@ -72,7 +72,7 @@ On 154a9aa8, with eight Open vSwitch labs side by side on 32 virtual cores, ten 
 | --- | --- | --- |
 | One replugged cable counts as several outages | `ovs-ofctl monitor` on both bridges, for a port that is deleted and added, and for a lost signal | One outage at each end. A port is `LIVE` only once BFD is up. |
 | Tokens of full size or the queues delay BFD | The nine short scenarios on fc26c84b, each on 4 cores | All pass. |
-| A starved daemon, or a bug that was fixed since | The same on 154a9aa8, each on one core (the probe flood on two), up to seven at once, at a load average of 120 to 230 | All pass. No BFD session expired. |
+| A starved daemon, or a bug that was fixed since | The same on 154a9aa8, each on one core (the probe flood on two), up to seven at once, at a load average of 120 to 230 | All pass. No BFD session expired in the eight whose daemon logs were kept. |
 
 Not tested: pauses of that machine's virtual cores by its host. A pause of three BFD intervals takes a link down. The next run there should keep each `ovs-vswitchd.log`,
 which has the BFD diagnostics and the long poll intervals.
