@@ -34,6 +34,19 @@ inversions come from a throwaway check of the switches' tables 5 s after the cut
 | A silent endpoint's domain is reported after 1.5 s | `RerouteBoundTest.flowToPausedDomainIsReroutedOrRefused` passes. |
 | A shared budget for retries that shrinks with the lag | Simulated carrier cut: 119,000 rounds in the first 5 s instead of 237,000, with other changes in between. Before it, the real carrier cut had a p99 of 19.5 and 21 s, against 4.8 s, and the real fiber cut 3.3 to 5.9 s. |
 
+## At full size
+
+Real single runs of fc26c84b. **The allocator has missed its goals, and large cuts without a plan are slower than in 0.4.0.**
+
+| Scenario | Result | 0.4.0 |
+| --- | --- | --- |
+| `fiber-cut` without plans, busy host | Passes. p99 5.6 s; 3.3 s for an earlier commit on a quiet host. 991, 789 and 0 flows that fitted were refused or pending after 2, 5 and 10 s. | p99 3.5 s; 150 after 2 s |
+| `carrier-cut`, quiet host | Fails with 1 false refusal. p99 13.7 s. Of 2,000 sampled flows, 286, 1,976 and 1,241 fitted after 2, 5 and 10 s. | Passes; p99 4.8 s |
+| `blackhole`, very busy host | Fails with 10,255 false refusals, 2,442 pending flows, and 75,605 flows missing from the final listing. Not traced. | Fails 3 of 4 runs |
+
+The checker found no inversion after the fiber cut, against 384 in 0.4.0. That shows little: it looks 2 s after the cut, when about half of the flows or more had no new path yet.
+The simulator's last count, before the children's rows depended on the rank, was 254.
+
 ## Wrong guesses
 
 - **The sum of all more urgent demand is a usable margin.** The narrowest link of a leg is usually an access link, with a median of 2 Mbit/s free. A third of
