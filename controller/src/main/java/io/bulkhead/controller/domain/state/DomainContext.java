@@ -12,6 +12,7 @@ import io.bulkhead.controller.domain.verification.SwitchFindings;
 import io.bulkhead.controller.uplink.ConditionTable;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.routing.Leg;
 
 /** The components that hops, ingress flows and the parent session share. */
 public final class DomainContext {
@@ -46,7 +47,7 @@ public final class DomainContext {
         generations = new SwitchGenerations(environment.getLog(), dataPlane, interior);
         pipeline = new UpdatePipeline(environment, dataPlane, interior.network, generations);
         neighbours = new Neighbours(interior, dataPlane, environment);
-        legs = new LegTable(interior, pipeline, dataPlane, environment);
+        legs = new LegTable(interior, pipeline, dataPlane, environment, this::sumExcessLatencyUs);
         switchResources = new SwitchResources(environment);
         admission = new SwitchAdmission(environment, interior, legs, switchResources);
         holds = new HoldTable(interior, legs, pipeline, admission);
@@ -54,5 +55,9 @@ public final class DomainContext {
         forwardingVerifier = new ForwardingVerifier(this);
         linkVerifier = new LinkVerifier(interior, dataPlane, environment, forwardingVerifier);
         drains = new InteriorDrains(this);
+    }
+
+    private int sumExcessLatencyUs(Leg leg) {
+        return linkVerifier.sumExcessLatencyUs(leg);
     }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,7 @@ public final class LegTable {
     private final UpdatePipeline pipeline;
     private final DataPlane dataPlane;
     private final Environment environment;
+    private final ToIntFunction<Leg> excessLatencyUs;
     private final IdPool[] labelPools;
     private final Long2ObjectMap<InstalledLeg> legs = new Long2ObjectOpenHashMap<>();
 
@@ -98,7 +100,14 @@ public final class LegTable {
 
     private Consumer<Leg> installListener = leg -> {};
 
-    LegTable(Interior interior, UpdatePipeline pipeline, DataPlane dataPlane, Environment environment) {
+    /** {@code excessLatencyUs} returns how far the measured latency of a leg is above the inventory's. */
+    LegTable(
+            Interior interior,
+            UpdatePipeline pipeline,
+            DataPlane dataPlane,
+            Environment environment,
+            ToIntFunction<Leg> excessLatencyUs) {
+        this.excessLatencyUs = excessLatencyUs;
         this.interior = interior;
         this.pipeline = pipeline;
         this.dataPlane = dataPlane;
@@ -378,7 +387,8 @@ public final class LegTable {
         if (--installed.referenceCount == 0) {
             installed.drainedAtNs = environment.getTimeNs()
                     + environment.getDomainSettings().legDrainNs()
-                    + installed.leg.getLatencyUs() * 1000L;
+                    + installed.leg.getLatencyUs() * 1000L
+                    + excessLatencyUs.applyAsInt(installed.leg) * 1000L;
             drainingLegs.put(installed.leg.getId(), installed);
         }
     }

@@ -113,7 +113,7 @@ final class FindingCollector {
         LossyLegs.Verdict verdict = context.linkVerifier.lossyLegs.findVerdict(leg);
         boolean isLossy = (verdict != null && verdict.isProven())
                 || context.forwardingVerifier.forwardsNothing(leg.getStartSwitch());
-        int excessUs = 0;
+        int excessUs = context.linkVerifier.sumExcessLatencyUs(leg);
         boolean lacksTokens = false;
         FlowHealth.Cause portCause =
                 verdict == null || verdict.isProven() ? FlowHealth.Cause.NONE : FlowHealth.Cause.FRAMES_DROPPED;
@@ -123,7 +123,6 @@ final class FindingCollector {
             crossesDisconnectedSwitch |= disconnectedSwitches.get(direction.toSwitch);
             deliversNothing |= direction.deliversNothing();
             isLossy |= direction.loss.isLossy() || context.forwardingVerifier.forwardsNothing(direction.toSwitch);
-            excessUs += direction.delay.getExcessUs();
             // Once the rounds have proved the loss, the flows are known to be down.
             lacksTokens |= direction.heartbeat.isMissing() && !direction.deliversNothing() && !direction.loss.isLossy();
             portCause = PortCauses.selectWorse(portCause, direction.findPortCause());

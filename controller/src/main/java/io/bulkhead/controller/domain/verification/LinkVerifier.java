@@ -6,6 +6,7 @@ import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.controller.domain.state.NetworkState;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -107,6 +108,15 @@ public final class LinkVerifier {
 
     LinkDirection getDirection(int directedLink) {
         return linksByNumber[directedLink >> 1].directions.get(directedLink & 1);
+    }
+
+    /** Returns a lower bound on how far the latency of {@code leg} is above the inventory's. */
+    public int sumExcessLatencyUs(Leg leg) {
+        int excessUs = 0;
+        for (int index = 0; index < leg.getLinkCount(); index++) {
+            excessUs += getDirection(leg.getLink(index)).delay.getExcessUs();
+        }
+        return excessUs;
     }
 
     /** Starts a handshake on each link that has come up, or whose switch has returned. */
