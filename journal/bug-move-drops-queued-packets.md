@@ -14,4 +14,8 @@ keeps the bursts that it finds. Unused hops and legs stay as long. A path or leg
 **Cost.** Old entries occupy the tables for 4 s, and a lowered hop takes a second modification. At most 10 s of latency count [beyond the first leg](bug-long-first-leg-drain.md), so that a false claim holds no capacity for
 long. A new parent leader does not know the latency of the paths that its predecessor was draining, and allows them only the 4 s.
 
-**Tests.** `ConformingTrafficTest.moveDropsNoQueuedPacket` and `deletionDropsNoPacketOnLongPath`; `MeterChangeTest.loweredHopPassesQueuedPacketsForDrainTime`.
+**A slow interior link.** Seeds 98001371 and 98002845 with three tiers at fc26c84b lost a packet of a flow that had just left a link with 200 ms of excess latency. The first guess, the parent's drain, was wrong:
+the source domain removed the leg after the inventory's latency and `legDrainNs`, which those seeds draw as 33 and 146 ms, against 4 s in a deployment. A leg now drains for its measured excess too.
+An excess above `legDrainNs` that has no verdict yet can still lose packets.
+
+**Tests.** `SlowLegDrainTest`; `ConformingTrafficTest.moveDropsNoQueuedPacket` and `deletionDropsNoPacketOnLongPath`; `MeterChangeTest.loweredHopPassesQueuedPacketsForDrainTime`.
