@@ -1,5 +1,6 @@
 package io.bulkhead.allocation;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.UnsignedInts;
 import io.bulkhead.allocation.DomainPlan.Side;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One or two abstract paths, divided into the plans of their domains. */
@@ -268,15 +270,36 @@ final class Candidate {
             for (int index = path.links.length - 1; index >= 0; index--) {
                 route.addLinks(path.links[index] ^ 1).addLegIds(legs[index].getReverseId());
             }
-            record.setRoute(route);
+            record.setRoute(route.addAllDomains(Lists.reverse(listRouteDomains(path, legs))));
         } else if (hasRoute) {
             RouteRecord.Builder route =
                     RouteRecord.newBuilder().setPrefixId(prefixId).setEndpoint(demand.destinationEndpoint());
             for (int index = 0; index < path.links.length; index++) {
                 route.addLinks(path.links[index]).addLegIds(legs[index + 1].getId());
             }
-            record.setRoute(route);
+            record.setRoute(route.addAllDomains(listRouteDomains(path, legs)));
         }
         return record.build();
+    }
+
+    private List<String> listRouteDomains(AbstractPath path, HeldLeg[] legs) {
+        return demand.topology().hasRegions()
+                ? IntStream.range(0, legs.length)
+                        .boxed()
+                        .flatMap(leg -> listLegDomains(path.getDomain(leg), legs[leg]).stream())
+                        .toList()
+                : List.of();
+    }
+
+    /** Returns the domains that a leg of the child {@code domain} visits, or the child's own ID if it names none of its members. */
+    List<String> listLegDomains(int domain, HeldLeg leg) {
+        // An unknown ID is no lie: a region may have a new inventory before its parent.
+        List<String> ids = leg.getDomainsList().stream()
+                .filter(id -> demand.topology().findOwner(id) == domain)
+                .distinct()
+                .toList();
+        return ids.isEmpty() && !demand.isOutside(domain)
+                ? List.of(demand.topology().getLeafId(domain))
+                : ids;
     }
 }

@@ -19,6 +19,7 @@ import io.bulkhead.routing.PortContract;
 import io.bulkhead.routing.Terminal;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -203,6 +204,10 @@ final class DomainPlan {
             int latencyUs = Latency.clampLatency(heldLeg.getLatencyUs());
             demand.topology()
                     .checkLatency(domain, side.path.getEntryIndex(leg), side.path.getExitIndex(leg), latencyUs);
+        }
+        if (heldLeg.getDomainsCount() > 0
+                && !Collections.disjoint(demand.spec().getExcludeDomainsList(), heldLeg.getDomainsList())) {
+            throw new InvalidClaimException(MALFORMED, "a leg visits one of excluded_domains");
         }
         int maxSrlgCount = demand.topology().getSrlgCount();
         if (heldLeg.getSharedSrlgsCount() > maxSrlgCount) {

@@ -18,7 +18,7 @@ final class RegionOffer {
         List<RegionLeg> legs = new ArrayList<>(2);
         List<RegionLeg> reverseLegs = new ArrayList<>(0);
         for (int side = 0; side < held.paths.size(); side++) {
-            List<HeldLeg.Builder> messages = measureLegs(demand, held.paths.get(side), held.getHeldLegs(side));
+            List<HeldLeg.Builder> messages = describeVisits(demand, held, side);
             PathRecord path = held.createRecord(side, false);
             // The parent reads the SRLGs of a side's legs only as one set.
             messages.get(0).addAllSharedSrlgs(path.getSharedSrlgsList());
@@ -45,10 +45,13 @@ final class RegionOffer {
         return path.getFirstLegId() == 0 ? 0 : firstVisit.getLatencyUs() - path.getFirstLegLatencyUs();
     }
 
-    /** Returns a message with the latency for each of the path's visits to the region. */
-    private static List<HeldLeg.Builder> measureLegs(Demand demand, AbstractPath path, HeldLeg[] childLegs) {
+    /** Returns a message with the latency and the domains of each of the path's visits to the region. */
+    private static List<HeldLeg.Builder> describeVisits(Demand demand, Candidate held, int side) {
+        AbstractPath path = held.paths.get(side);
+        HeldLeg[] childLegs = held.getHeldLegs(side);
         BoundaryTopology topology = demand.topology();
         List<HeldLeg.Builder> messages = new ArrayList<>(1);
+        List<String> domains = new ArrayList<>();
         int latencyUs = 0;
         int entryIndex = -1;
         for (int leg = 0; leg < path.getLegCount(); leg++) {
@@ -57,6 +60,7 @@ final class RegionOffer {
                 continue;
             }
             latencyUs += childLegs[leg].getLatencyUs() + (leg == 0 ? 0 : topology.getLatencyUs(path.links[leg - 1]));
+            domains.addAll(held.listLegDomains(path.getDomain(leg), childLegs[leg]));
             boolean isAtPort = leg < path.links.length && demand.isOutside(path.getDomain(leg + 1));
             if (isAtPort && entryIndex >= 0) {
                 // A child's lie must not get its region quarantined.
@@ -66,7 +70,8 @@ final class RegionOffer {
                                 topology.getOutsideDomain(), entryIndex, path.getEntryIndex(leg + 1)));
             }
             if (isAtPort || leg == path.links.length) {
-                messages.add(HeldLeg.newBuilder().setLatencyUs(latencyUs));
+                messages.add(HeldLeg.newBuilder().setLatencyUs(latencyUs).addAllDomains(domains));
+                domains.clear();
                 latencyUs = 0;
             }
         }

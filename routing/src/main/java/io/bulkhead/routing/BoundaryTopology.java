@@ -10,6 +10,7 @@ import io.bulkhead.model.network.LinkCapacities;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -29,6 +30,8 @@ public final class BoundaryTopology {
     /** The outside domain of the top group. */
     public static final int NO_DOMAIN = -1;
 
+    private record Member(String id, int region) {}
+
     private final ParentInventory inventory;
     private final int outsideDomain;
     private final @Nullable DomainEntry[] domains;
@@ -36,7 +39,11 @@ public final class BoundaryTopology {
     private final @Nullable BoundaryLink[] links;
     private final Map<String, DomainEntry> domainsById = new HashMap<>();
     private final Map<String, EndpointEntry> endpointsById = new HashMap<>();
-    private final Map<String, Integer> ownersByMemberId = new HashMap<>();
+    private final Map<String, Integer> leafNumbersById = new HashMap<>();
+
+    /** By leaf number, less {@link #getDomainCount}. */
+    private final List<Member> members = new ArrayList<>();
+
     private final BitSet regions = new BitSet();
     private final BitSet knownSrlgs = new BitSet();
     private final int[] endpointCounts;
@@ -71,9 +78,11 @@ public final class BoundaryTopology {
             domains[domain.getNumber()] = domain;
             domainsById.put(domain.getId(), domain);
             regions.set(domain.getNumber(), domain.getMemberDomainsCount() > 0);
-            List<String> memberIds =
-                    isRegion(domain.getNumber()) ? domain.getMemberDomainsList() : List.of(domain.getId());
-            memberIds.forEach(id -> ownersByMemberId.put(id, domain.getNumber()));
+            leafNumbersById.put(domain.getId(), domain.getNumber());
+            for (String id : domain.getMemberDomainsList()) {
+                leafNumbersById.put(id, getLeafCount());
+                members.add(new Member(id, domain.getNumber()));
+            }
         }
         endpoints = new EndpointEntry[getArraySize(inventory.getEndpointsList(), EndpointEntry::getNumber)];
         endpointCounts = new int[domains.length];
@@ -169,7 +178,34 @@ public final class BoundaryTopology {
 
     /** Returns the child that is or contains the domain {@code id}, or {@link #NO_DOMAIN}. */
     public int findOwner(String id) {
-        return ownersByMemberId.getOrDefault(id, NO_DOMAIN);
+        int leaf = findLeaf(id);
+        return leaf == NO_DOMAIN || isRegion(leaf) ? NO_DOMAIN : getOwner(leaf);
+    }
+
+    /** Returns a bound on the leaf numbers. They extend the children's numbers to the domains in regions, and are never stored. */
+    public int getLeafCount() {
+        return domains.length + members.size();
+    }
+
+    /** Returns the leaf number of the child or member {@code id}, or {@link #NO_DOMAIN}. */
+    public int findLeaf(String id) {
+        return leafNumbersById.getOrDefault(id, NO_DOMAIN);
+    }
+
+    /** Returns whether {@code leaf} is a domain in a region, and not a child. */
+    public boolean isMember(int leaf) {
+        return leaf >= domains.length;
+    }
+
+    /** Returns the child that is or contains {@code leaf}. */
+    public int getOwner(int leaf) {
+        return isMember(leaf) ? members.get(leaf - domains.length).region() : leaf;
+    }
+
+    public String getLeafId(int leaf) {
+        return isMember(leaf)
+                ? members.get(leaf - domains.length).id()
+                : getDomain(leaf).getId();
     }
 
     /** Returns whether the child {@code domain} is a region. */

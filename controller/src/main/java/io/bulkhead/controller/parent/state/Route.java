@@ -9,6 +9,8 @@ import io.bulkhead.protocol.Measurement;
 import io.bulkhead.protocol.Probe;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -118,6 +120,11 @@ public final class Route {
     Measurement measurement = Measurement.getDefaultInstance();
     /** Its last domain has counted neither data nor a probe lately. */
     boolean isUnobserved;
+
+    /** The leaf numbers of the domains at which its regions have located a fault, and the time of the latest such report. */
+    public IntSet locatedLeaves = IntSets.emptySet();
+
+    public long locatedNs = Long.MIN_VALUE;
 
     /** A probe has travelled along it. */
     private boolean isVerified;

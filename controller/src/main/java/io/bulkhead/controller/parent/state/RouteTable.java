@@ -26,6 +26,9 @@ public final class RouteTable {
 
         default void onImpairmentChanged(Route route) {}
 
+        /** Any of {@code route.domains[fromIndex]} to {@code domains[toIndex]} may have broken or stalled the route. */
+        default void onFaultLocated(Route route, int fromIndex, int toIndex) {}
+
         /** A route with planned paths has failed or was removed. Dormant routes cause no other call. */
         default void onPlannedRouteLost(Route route) {}
 
@@ -164,6 +167,10 @@ public final class RouteTable {
 
     void onFrozenPathReleased(Route route) {
         listeners.forEach(listener -> listener.onFrozenPathReleased(route));
+    }
+
+    public void locateFault(Route route, int fromIndex, int toIndex) {
+        listeners.forEach(listener -> listener.onFaultLocated(route, fromIndex, toIndex));
     }
 
     void setImpairment(Route route, @Nullable Impairment impairment) {
