@@ -695,6 +695,13 @@ components:
           pattern: "^([A-Za-z0-9][A-Za-z0-9._-]{0,63})?$"
           description: Up to 8 flows with the same group share no link, no SRLG, and no switch but end switches.
         pinned: {type: boolean, default: false, description: "Never rerouted, only switched between its own two paths."}
+        protection:
+          type: string
+          enum: [restoration, one_plus_one]
+          default: restoration
+          description: >-
+            With `one_plus_one`, two disjoint paths carry every packet, and the destination gets both copies.
+            An empty `diversity` then becomes `link`.
 
     FlowState: {type: string, enum: [pending, installed, refused, deleted]}
 

@@ -27,6 +27,7 @@ record FlowColumn(FlowField field, int exponent) {
     /** Words for each optional rule that are too far from its name for the edit distance. The first match counts. */
     private static final List<Map.Entry<String, Pattern>> RULE_KEYWORDS = List.of(
             Map.entry("diversity_group", Pattern.compile("(div|disjoint|protect|redundan).*gro?u?p|^group$")),
+            Map.entry("protection", Pattern.compile("protect|hitless|seamless")),
             Map.entry("diversity", Pattern.compile("divers|disjoint|redundan|standby|^div$")),
             Map.entry("exclude_domains", Pattern.compile("excl|avoid|forbid|^domains$")),
             Map.entry("bidirectional", Pattern.compile("bidi|duplex|twoway|both(way|dir)|^direction")),

@@ -63,7 +63,7 @@ public final class FlowSpecJson {
         return FlowSpecs.validate(builder.build(), errors);
     }
 
-    /** Writes {@code spec} as an object. False flags and empty strings are omitted. */
+    /** Writes {@code spec} as an object. An optional flag, string or constant with its default value is omitted. */
     public static void writeSpec(JsonGenerator generator, FlowSpec spec) throws IOException {
         generator.writeStartObject();
         for (FlowField field : FlowField.ALL) {
@@ -82,7 +82,7 @@ public final class FlowSpecJson {
                 if (flag) {
                     generator.writeBooleanField(field.getName(), true);
                 }
-            } else if (!value.equals("")) {
+            } else if (field.isRequired() || spec.hasField(field.descriptor())) {
                 generator.writeStringField(field.getName(), FlowField.formatValue(value));
             }
         }

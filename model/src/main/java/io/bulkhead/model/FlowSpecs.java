@@ -60,7 +60,14 @@ public final class FlowSpecs {
         if (!spec.getDiversityGroup().isEmpty()) {
             errors.runCheck(() -> validateId("diversity_group", spec.getDiversityGroup()));
         }
+        if (spec.getProtection() == Protection.UNRECOGNIZED) {
+            errors.addError(
+                    "protection", String.valueOf(spec.getProtectionValue()), "must be restoration or one_plus_one");
+        }
         errors.throwIfAny();
+        if (isDuplicated(spec) && spec.getDiversityCount() == 0) {
+            return validate(spec.toBuilder().addDiversity(Diversity.LINK).build());
+        }
         if (isStrictlyIncreasing(spec.getDiversityList()) && isStrictlyIncreasing(spec.getExcludeDomainsList())) {
             return spec;
         }
@@ -70,6 +77,11 @@ public final class FlowSpecs {
                 .clearExcludeDomains()
                 .addAllExcludeDomains(new TreeSet<>(spec.getExcludeDomainsList()))
                 .build();
+    }
+
+    /** Returns whether both paths of the flow carry every packet. */
+    public static boolean isDuplicated(FlowSpec spec) {
+        return spec.getProtectionValue() == Protection.ONE_PLUS_ONE_VALUE;
     }
 
     /** Returns {@code value} if it is a valid ID, or throws an error about {@code field}. */

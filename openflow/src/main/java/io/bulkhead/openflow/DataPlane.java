@@ -54,8 +54,16 @@ public interface DataPlane {
         }
     }
 
-    /** {@code version} becomes the entry's cookie. */
-    record IngressEntry(long version, LegStart start) {}
+    /**
+     * One path of a flow. {@code version} becomes the entry's cookie.
+     *
+     * @param isDuplicate only for a second path: it carries a copy of every packet, and is no standby
+     */
+    record IngressEntry(long version, LegStart start, boolean isDuplicate) {
+        public IngressEntry(long version, LegStart start) {
+            this(version, start, false);
+        }
+    }
 
     /**
      * The rules that a switch has, as the arguments that would put them. A label does not show whether it names a route or
@@ -187,7 +195,7 @@ public interface DataPlane {
     void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead);
 
     /**
-     * Passes the counts of a switch's active ingress entries, hops and exit counters to {@code onRead}; never, if the switch does
+     * Passes the counts of each path of a switch's active ingress entries, and of its hops and exit counters to {@code onRead}; never, if the switch does
      * not provide them. It omits the hops whose probes have their own meter. A {@link RuleId.ProbeLimitId} without a label has
      * the probes that have reached a boundary port's shared meter.
      */

@@ -5,6 +5,7 @@ import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.Protection;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -64,6 +65,12 @@ final class FlowSpecOptions {
     @Option(names = "--pinned", description = "Never reroute the flow; only switch between its own two paths.")
     private boolean isPinned;
 
+    @Option(
+            names = "--protection",
+            paramLabel = "restoration|one_plus_one",
+            description = "With one_plus_one, two disjoint paths carry every packet, and both copies are delivered.")
+    private String protection = "restoration";
+
     FlowSpec createSpec() {
         FlowSpec.Builder spec = FlowSpec.newBuilder()
                 .setId(id)
@@ -77,6 +84,7 @@ final class FlowSpecOptions {
                 .setBidirectional(isBidirectional)
                 .setDiversityGroup(diversityGroup)
                 .setPinned(isPinned)
+                .setProtection(EnumNames.parseName(Protection.class, "protection", protection))
                 .addAllExcludeDomains(excludedDomains);
         diversity.forEach(kind -> spec.addDiversity(EnumNames.parseName(Diversity.class, "diversity", kind)));
         return FlowSpecs.validate(spec.build());

@@ -3,6 +3,7 @@ package io.bulkhead.cli.api;
 import io.bulkhead.client.Flow;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.RefusalReason;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -51,6 +52,7 @@ final class FlowText {
                 lines,
                 "diversity",
                 spec.getDiversityList().stream().map(EnumNames::formatName).collect(Collectors.joining(", ")));
+        addLine(lines, "protection", FlowSpecs.isDuplicated(spec) ? EnumNames.formatName(spec.getProtection()) : "");
         addLine(lines, "group", spec.getDiversityGroup());
         addLine(lines, "pinned", spec.getPinned() ? "yes" : "");
         addLine(lines, "excludes", String.join(", ", spec.getExcludeDomainsList()));

@@ -17,6 +17,7 @@ import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.openflow.DataPlane.RuleCount;
+import io.bulkhead.openflow.RuleId;
 import io.bulkhead.openflow.RuleId.ExitCounterId;
 import io.bulkhead.openflow.RuleId.FragmentSampleId;
 import io.bulkhead.openflow.RuleId.HopId;
@@ -31,6 +32,8 @@ import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.MeterStatistics;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -79,12 +82,14 @@ public final class DesiredTables {
     private final MeterIds meterIds;
     private final TableCapacity capacity;
     private final RateMeters rateMeters;
+    private final InlineExits inlineExits;
     private final Long2ObjectOpenHashMap<Rule> countedEntriesByMeter = new Long2ObjectOpenHashMap<>();
     private long nextSerialNumber;
 
     public DesiredTables(SwitchLayout layout) {
         this.layout = layout;
         pipeline = new Pipeline(layout);
+        inlineExits = new InlineExits(layout);
         List<byte[]> fixedEntries = new ArrayList<>();
         List<byte[]> fixedMeters = new ArrayList<>();
         pipeline.compileFixedState(fixedEntries::add, fixedMeters::add);
@@ -211,9 +216,14 @@ public final class DesiredTables {
     /** Changes nothing. */
     public IngressRules compileIngress(
             FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+        byte[] meter = Meters.createRuleMeter(QueueModel.getFlowLimit(rateKbps));
+        if (standby != null && standby.isDuplicate()) {
+            List<Copy> copies = List.of(new Copy(match, queueClass, active), new Copy(match, queueClass, standby));
+            return new IngressRules(getIngressKey(match), createCopyRule(copies, meter), null);
+        }
         return new IngressRules(
                 getIngressKey(match),
-                createIngressRule(match, queueClass, active, Meters.createRuleMeter(QueueModel.getFlowLimit(rateKbps))),
+                createIngressRule(match, queueClass, active, meter),
                 standby == null ? null : createIngressRule(match, queueClass, standby, null));
     }
 
@@ -255,8 +265,10 @@ public final class DesiredTables {
         rules.commit((key, oldRule, newRule) -> {
             if (newRule == null) {
                 deleteRule(requireNonNull(oldRule), changes);
+                inlineExits.removeRule(key);
             } else {
                 writeRule(key, oldRule, newRule, changes);
+                inlineExits.putRule(key, newRule);
             }
         });
         // Deletions are the last phase, so an ID must not be reused within one commit.
@@ -349,7 +361,7 @@ public final class DesiredTables {
     /** Returns an action that adds one probe to the route's present exit counter, or null if it has none. */
     public @Nullable Runnable findProbeCounter(int boundaryPort, int routeLabel) {
         Rule exitCounter = rules.findCommitted(getLabelKey(EXIT_COUNTER_KEYS, boundaryPort, routeLabel));
-        return exitCounter == null ? null : () -> exitCounter.state.sentProbeCount++;
+        return exitCounter == null ? null : () -> exitCounter.state.bypassCount++;
     }
 
     public long getAgeMeterId() {
@@ -367,7 +379,36 @@ public final class DesiredTables {
                 }
             });
         }
+        inlineExits.forEachExit((meterId, exit) -> {
+            if (routeLabels.contains(exit.routeLabel()) && meterId != NO_METER && !meterIds.contains(meterId)) {
+                meterIds.add(meterId);
+            }
+        });
         return meterIds;
+    }
+
+    /** Returns whether {@link #addInlineExits} needs the counts of the meters that are no counters. */
+    public boolean hasInlineExits() {
+        return !inlineExits.isEmpty();
+    }
+
+    /** Adds the packets of {@link InlineExits} to {@code counters}, which are from the same read as {@code countsByMeterId}. */
+    public void addInlineExits(List<HopCounter> counters, Long2LongMap countsByMeterId, long serialNumberLimit) {
+        Long2LongOpenHashMap addedCounts = new Long2LongOpenHashMap();
+        inlineExits.addReadings(countsByMeterId, serialNumberLimit, (exit, packetCount) -> {
+            long key = getLabelKey(EXIT_COUNTER_KEYS, exit.boundaryPort(), exit.routeLabel());
+            Rule counter = rules.findCommitted(key);
+            if (counter != null) {
+                counter.state.bypassCount += packetCount;
+                addedCounts.addTo(key, packetCount);
+            }
+        });
+        counters.replaceAll(counter -> new HopCounter(
+                counter.boundaryPort(),
+                counter.routeLabel(),
+                counter.packetCount()
+                        + addedCounts.get(
+                                getLabelKey(EXIT_COUNTER_KEYS, counter.boundaryPort(), counter.routeLabel()))));
     }
 
     private void addMeterId(long entryKey, LongList meterIds) {
@@ -397,7 +438,7 @@ public final class DesiredTables {
             return null;
         }
         CounterOffset offset = rule.state.counterOffset;
-        long uncountedCount = rule.state.sentProbeCount + (offset == null ? 0 : offset.getPacketCount());
+        long uncountedCount = rule.state.bypassCount + (offset == null ? 0 : offset.getPacketCount());
         return new HopCounter(id.boundaryPort(), id.routeLabel(), statistics.getPassedPacketCount() + uncountedCount);
     }
 
@@ -413,7 +454,9 @@ public final class DesiredTables {
                     && isCounted
                     && rule.state.serialNumber < serialNumberLimit
                     && !capacity.isRejected(rule)) {
-                counts.add(new RuleCount(rule.id, total.packetCount() - total.droppedCount(), total.droppedCount()));
+                for (RuleId id : rule.listIds()) {
+                    counts.add(new RuleCount(id, total.packetCount() - total.droppedCount(), total.droppedCount()));
+                }
             }
         }
         int portIndex = 0;
@@ -431,6 +474,10 @@ public final class DesiredTables {
     private Rule createIngressRule(FlowMatch match, int queueClass, IngressEntry path, byte @Nullable [] meter) {
         byte[] entry = pipeline.compileIngress(match, meter != null, queueClass, path);
         return new Rule(new IngressId(match, path.version()), entry, meter);
+    }
+
+    private Rule createCopyRule(List<Copy> copies, byte @Nullable [] meter) {
+        return new Rule(copies.get(0).getId(), pipeline.compileCopies(meter != null, copies), meter, copies);
     }
 
     /** An active entry precedes its standby, among the staged and the committed rules alike. */
@@ -457,6 +504,9 @@ public final class DesiredTables {
         } else {
             rule.state = oldRule.state;
             capacity.removeRejection(oldRule);
+        }
+        if (acceptedRule != null && !rule.copies.isEmpty()) {
+            rule.state.acceptedIds = acceptedRule.listIds();
         }
         assignMeterId(key, rule);
         boolean isLimitChanged = oldRule != null

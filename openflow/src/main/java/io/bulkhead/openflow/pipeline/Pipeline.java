@@ -15,6 +15,7 @@ import io.bulkhead.openflow.wire.EntryWriter;
 import io.bulkhead.openflow.wire.Field;
 import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -264,10 +265,10 @@ final class Pipeline {
                 .outputTo(port);
     }
 
-    byte[] compileIngress(FlowMatch match, boolean isActive, int queueClass, IngressEntry path) {
+    private EntryWriter startIngress(FlowMatch match, boolean isActive, long cookie) {
         AccessPort source = layout.getEndpoint(match.sourceEndpoint());
         boolean isUdp = match.protocol() == IpProtocol.UDP;
-        EntryWriter entry = new EntryWriter(PORT_TABLE, getIngressPriority(match, isActive), path.version())
+        return new EntryWriter(PORT_TABLE, getIngressPriority(match, isActive), cookie)
                 .match(Field.IN_PORT, source.getSwitchPort())
                 .match(Field.ETH_TYPE, IPV4)
                 .match(Field.IP_PROTO, isUdp ? UDP : TCP)
@@ -275,16 +276,51 @@ final class Pipeline {
                 .match(Field.IPV4_DST, match.destinationIp())
                 .match(getPortField(match), match.port())
                 .applyMeter(MeterIds.NO_METER);
+    }
+
+    byte[] compileIngress(FlowMatch match, boolean isActive, int queueClass, IngressEntry path) {
+        EntryWriter entry = startIngress(match, isActive, path.version());
         LegStart start = path.start();
         if (endsHere(start)) {
             return deliver(entry, layout.getEndpoint(start.endpoint()));
         }
-        // A pushed label takes its traffic class from the DSCP, with which a host could send probes.
+        pushBottomLabel(entry, start);
+        selectQueue(entry, queueClass);
+        return startLeg(entry, start);
+    }
+
+    /**
+     * Compiles one entry for all {@code copies}, so that a single change moves them together. A cookie holds one version, so each
+     * copy has its own as the tunnel ID, which changes no packet. The bottom label is only rewritten between copies: Open vSwitch
+     * would recirculate the packet after each pop of it.
+     */
+    byte[] compileCopies(boolean isActive, List<Copy> copies) {
+        EntryWriter entry = startIngress(
+                copies.get(0).match(), isActive, copies.get(0).path().version());
+        LegStart previous = null;
+        for (Copy copy : copies) {
+            LegStart start = copy.path().start();
+            entry.extend().setField(Field.TUNNEL_ID, copy.path().version());
+            if (previous == null) {
+                pushBottomLabel(entry, start);
+            } else {
+                if (previous.segmentLabel() != NO_LABEL) {
+                    entry.popLabel(MPLS);
+                }
+                entry.setField(Field.MPLS_LABEL, getBottomLabel(start));
+            }
+            selectQueue(entry, copy.queueClass());
+            pushSegment(entry, start).copyTo(start.outPort());
+            previous = start;
+        }
+        return entry.drop();
+    }
+
+    /** A pushed label takes its traffic class from the DSCP, with which a host could send probes. */
+    private static void pushBottomLabel(EntryWriter entry, LegStart start) {
         entry.pushLabel(getBottomLabel(start))
                 .setField(Field.MPLS_TC, Frames.DATA_TRAFFIC_CLASS)
                 .setLabelTtl(Frames.INITIAL_TTL);
-        selectQueue(entry, queueClass);
-        return startLeg(entry, start);
     }
 
     /** Overwrites the address that a host or a neighbour chose, so that neither can select a queue. */

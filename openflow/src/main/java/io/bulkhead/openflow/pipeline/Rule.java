@@ -2,11 +2,13 @@ package io.bulkhead.openflow.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.bulkhead.openflow.RuleId;
 import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.Wire;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A flow entry that a switch should have, and the meter that is created and deleted with it. */
@@ -19,8 +21,11 @@ final class Rule {
         /** A standby entry has the ID of the active entry's meter. */
         int meterId = MeterIds.NO_METER;
 
-        /** A packet-out bypasses the tables, so an exit counter's meter misses the probes. */
-        long sentProbeCount;
+        /** The packets that an exit counter's meter misses: probes, which are packet-outs, and {@link InlineExits}. */
+        long bypassCount;
+
+        /** The paths of the latest ingress entry under this key that the switch accepted. Set only for a rule with copies. */
+        List<RuleId> acceptedIds = List.of();
 
         /** Null until the limit of the rule's meter changes. */
         @Nullable
@@ -45,12 +50,25 @@ final class Rule {
     /** The meter-mod that adds its own meter, without the ID. */
     final byte @Nullable [] meter;
 
+    /** Empty unless it is an ingress entry that tags its paths. */
+    final List<Copy> copies;
+
     State state = new State();
 
     Rule(RuleId id, byte[] entry, byte @Nullable [] meter) {
+        this(id, entry, meter, List.of());
+    }
+
+    Rule(RuleId id, byte[] entry, byte @Nullable [] meter, List<Copy> copies) {
+        this.copies = copies;
         this.id = id;
         this.entry = entry;
         this.meter = meter;
+    }
+
+    /** Returns the ID of each copy, or the rule's own if it has none. */
+    List<RuleId> listIds() {
+        return copies.isEmpty() ? List.of(id) : Lists.transform(copies, Copy::getId);
     }
 
     boolean isStandby() {

@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
 import org.projectfloodlight.openflow.protocol.OFFlowMod;
 import org.projectfloodlight.openflow.protocol.action.OFAction;
 import org.projectfloodlight.openflow.protocol.action.OFActionOutput;
+import org.projectfloodlight.openflow.protocol.action.OFActionPopMpls;
 import org.projectfloodlight.openflow.protocol.action.OFActionPushMpls;
 import org.projectfloodlight.openflow.protocol.action.OFActionSetField;
 import org.projectfloodlight.openflow.protocol.action.OFActionSetQueue;
@@ -43,6 +44,7 @@ import org.projectfloodlight.openflow.protocol.instruction.OFInstruction;
 import org.projectfloodlight.openflow.protocol.instruction.OFInstructionApplyActions;
 import org.projectfloodlight.openflow.protocol.instruction.OFInstructionWriteMetadata;
 import org.projectfloodlight.openflow.protocol.oxm.OFOxmMplsLabel;
+import org.projectfloodlight.openflow.protocol.oxm.OFOxmTunnelId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +61,18 @@ final class RuleDecoder {
 
         int queueClass = QueueClasses.STANDARD;
         int outPort = NO_PORT;
+
+        /** The state at each output that has a tunnel ID, which is then the version of that copy. */
+        final List<Actions> copies = new ArrayList<>(0);
+
+        long tunnelId;
+
+        private Actions(Actions state) {
+            labels.addAll(state.labels);
+            queueClass = state.queueClass;
+            outPort = state.outPort;
+            tunnelId = state.tunnelId;
+        }
 
         /** {@code matchedLabels} is the stack before, as far as it matters. */
         Actions(byte[] entry, int... matchedLabels) {
@@ -79,8 +93,15 @@ final class RuleDecoder {
                     && set.getField() instanceof OFOxmMplsLabel label
                     && !labels.isEmpty()) {
                 labels.set(labels.size() - 1, label.getValue().getRaw());
+            } else if (action instanceof OFActionPopMpls && !labels.isEmpty()) {
+                labels.removeInt(labels.size() - 1);
+            } else if (action instanceof OFActionSetField set && set.getField() instanceof OFOxmTunnelId id) {
+                tunnelId = id.getValue().getValue();
             } else if (action instanceof OFActionOutput output) {
                 outPort = output.getPort().getPortNumber();
+                if (tunnelId != 0) {
+                    copies.add(new Actions(this));
+                }
             } else if (action instanceof OFActionSetQueue queue) {
                 queueClass = IntStream.rangeClosed(0, QueueClasses.OVERBOOKED)
                         .filter(candidate -> Queues.getQueueId(candidate) == queue.getQueueId())
@@ -174,10 +195,15 @@ final class RuleDecoder {
     private IngressRule createIngressRule(FlowMatch match, byte[] active) {
         Actions actions = new Actions(active);
         List<IngressEntry> entries = new ArrayList<>();
-        entries.add(new IngressEntry(FlowMods.getCookie(active), createStart(actions)));
+        if (actions.copies.isEmpty()) {
+            entries.add(new IngressEntry(FlowMods.getCookie(active), createStart(actions)));
+        }
+        for (Actions copy : actions.copies) {
+            entries.add(new IngressEntry(copy.tunnelId, createStart(copy), !entries.isEmpty()));
+        }
         byte[] standby = standbyEntries.get(match);
         // An interrupted switchover leaves one path in both entries.
-        if (standby != null && FlowMods.getCookie(standby) != FlowMods.getCookie(active)) {
+        if (standby != null && entries.size() == 1 && FlowMods.getCookie(standby) != FlowMods.getCookie(active)) {
             entries.add(new IngressEntry(FlowMods.getCookie(standby), createStart(new Actions(standby))));
         }
         return new IngressRule(

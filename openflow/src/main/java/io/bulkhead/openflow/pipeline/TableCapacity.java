@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.pipeline;
 
+import io.bulkhead.openflow.RuleId;
 import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.openflow.SwitchCapacity.RejectedRule;
 import io.bulkhead.openflow.pipeline.ChangeError.Cause;
@@ -12,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The free entries and meters of one switch, and the rules that it rejected. A declared size is only the first
@@ -47,6 +49,21 @@ public final class TableCapacity {
         /** Requires {@link ChangeError#isFull}. */
         int getFullResource() {
             return error.concernsMeter() ? METERS : FlowMods.getTable(rule.entry);
+        }
+
+        /** An entry that the switch has kept still sends its earlier copies, so its rejection concerns only the others. */
+        Stream<RejectedRule> streamRules() {
+            List<RuleId> keptIds = isModification ? rule.state.acceptedIds : List.of();
+            if (rule.copies.isEmpty() || keptIds.containsAll(rule.listIds())) {
+                return rule.listIds().stream().map(id -> describe(id, isModification));
+            }
+            return rule.copies.stream()
+                    .filter(copy -> !keptIds.contains(copy.getId()))
+                    .map(copy -> describe(copy.getId(), copy.replacesOneOf(keptIds)));
+        }
+
+        private RejectedRule describe(RuleId id, boolean hasEarlierVersion) {
+            return new RejectedRule(id, error.description(), error.isFull(), hasEarlierVersion);
         }
 
         boolean isAbsentFrom(int resource) {
@@ -239,13 +256,7 @@ public final class TableCapacity {
     }
 
     private List<RejectedRule> listRejectedRules() {
-        return rejections.values().stream()
-                .map(rejection -> new RejectedRule(
-                        rejection.rule.id,
-                        rejection.error.description(),
-                        rejection.error.isFull(),
-                        rejection.isModification))
-                .toList();
+        return rejections.values().stream().flatMap(Rejection::streamRules).toList();
     }
 
     private static int addTestEntries(int table, ChangeSet changes) {

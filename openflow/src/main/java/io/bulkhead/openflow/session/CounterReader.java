@@ -6,6 +6,8 @@ import io.bulkhead.openflow.pipeline.DesiredTables;
 import io.bulkhead.openflow.wire.MeterStatistics;
 import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -29,6 +31,7 @@ final class CounterReader {
         final @Nullable IntSet routeLabels;
         final List<Runnable> precedingProbes;
         final List<HopCounter> counters = new ArrayList<>();
+        final Long2LongMap otherCountsByMeterId = new Long2LongOpenHashMap(0);
         long asOfRound = DataPlane.UNKNOWN_ROUND;
         long serialNumberLimit;
         int requestCount;
@@ -128,6 +131,9 @@ final class CounterReader {
             if (--read.requestCount == 0) {
                 readCount--;
                 isReadingAllRoutes &= read.routeLabels != null;
+                if (!read.otherCountsByMeterId.isEmpty()) {
+                    tables.addInlineExits(read.counters, read.otherCountsByMeterId, read.serialNumberLimit);
+                }
                 listener.onHopCounters(read.round, read.asOfRound, read.counters);
             }
         }
@@ -145,6 +151,8 @@ final class CounterReader {
             } else if (statistics.getMeterId() == ageMeterId) {
                 read.asOfRound = markers.findAsOfRound(statistics.getPassedPacketCount(), statistics.getByteCount());
                 hasLiveCounters = read.asOfRound == read.round;
+            } else if (tables.hasInlineExits() && read.otherCountsByMeterId.size() <= TableRead.MAX_ITEM_COUNT) {
+                read.otherCountsByMeterId.put(statistics.getMeterId(), statistics.getPassedPacketCount());
             }
         }
     }

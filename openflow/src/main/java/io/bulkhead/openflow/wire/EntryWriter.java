@@ -35,6 +35,12 @@ public final class EntryWriter {
         writer = FlowMods.startFlowMod(FlowMods.ADD, table, priority, cookie, MAX_LENGTH);
     }
 
+    /** Makes room for the actions of one more output. */
+    public EntryWriter extend() {
+        writer.extend(MAX_LENGTH);
+        return this;
+    }
+
     public EntryWriter match(Field field, long value) {
         field.writeTo(writer, value);
         return this;
@@ -88,12 +94,20 @@ public final class EntryWriter {
         return this;
     }
 
-    public byte[] outputTo(int port) {
-        startAction(OUTPUT, 16).writeU32(port).writeU16(port == CONTROLLER_PORT ? WHOLE_FRAME : 0);
-        return writer.padToAlignment().closeStructure(openOffset).finishMessage();
+    /** Outputs a copy, and leaves the packet to further actions. */
+    public EntryWriter copyTo(int port) {
+        startAction(OUTPUT, 16)
+                .writeU32(port)
+                .writeU16(port == CONTROLLER_PORT ? WHOLE_FRAME : 0)
+                .padToAlignment();
+        return this;
     }
 
-    /** Ends an entry that has only a match, or a match and a meter. */
+    public byte[] outputTo(int port) {
+        return copyTo(port).drop();
+    }
+
+    /** Ends the entry without a further output. */
     public byte[] drop() {
         if (openOffset != NO_OFFSET) {
             writer.closeStructure(openOffset).padToAlignment();

@@ -24,7 +24,8 @@ public enum Field {
     ARP_THA(25, 6),
     MPLS_LABEL(34, 4, 20),
     MPLS_TC(35, 1, 3),
-    MPLS_BOS(36, 1, 1);
+    MPLS_BOS(36, 1, 1),
+    TUNNEL_ID(38, 8);
 
     /** A header holds the class, the field's number, a mask flag and, in its last byte, the value's length. */
     static final int HEADER_LENGTH = 4;

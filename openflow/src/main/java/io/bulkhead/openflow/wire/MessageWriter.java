@@ -6,7 +6,7 @@ import java.util.Arrays;
 public final class MessageWriter {
     private static final int LENGTH_OFFSET = 2;
 
-    private final byte[] bytes;
+    private byte[] bytes;
     private int position = Wire.HEADER_LENGTH;
 
     /** The xid is 0. */
@@ -14,6 +14,11 @@ public final class MessageWriter {
         bytes = new byte[maxLength];
         bytes[0] = Wire.VERSION;
         bytes[1] = (byte) type;
+    }
+
+    /** Raises the maximum length by {@code length}. */
+    void extend(int length) {
+        bytes = Arrays.copyOf(bytes, bytes.length + length);
     }
 
     public int getPosition() {

@@ -1,5 +1,6 @@
 package io.bulkhead.softswitch.pipeline;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.projectfloodlight.openflow.protocol.OFBadActionCode;
 import org.projectfloodlight.openflow.types.OFPort;
 
@@ -17,6 +18,10 @@ final class Actions {
     /** The first of one opcode for each HeaderField. */
     static final int SET_HEADER_FIELD = 7;
 
+    /** A tunnel ID is too long for one element, so its upper half precedes its lower half. */
+    static final int SET_TUNNEL_ID_HIGH = 27;
+
+    static final int SET_TUNNEL_ID_LOW = 28;
     static final int SET_QUEUE = 29;
     static final int GROUP = 30;
     static final int OUTPUT = 31;
@@ -33,6 +38,9 @@ final class Actions {
     private static final int OFPAT_SET_QUEUE = 21;
     private static final int OFPAT_GROUP = 22;
     private static final int OFPAT_SET_FIELD = 25;
+
+    /** In a set-field action. */
+    private static final int TUNNEL_ID_LOW_OFFSET = 12;
 
     private static final int OPCODE_SHIFT = 56;
     private static final HeaderField[] HEADER_FIELDS = HeaderField.values();
@@ -69,17 +77,17 @@ final class Actions {
      * TABLE port; anywhere else it would recurse.
      */
     static long[] compile(byte[] message, int startOffset, int endOffset, GroupTable groups) throws OpenFlowException {
-        int count = 0;
-        for (int offset = startOffset; offset < endOffset; count++) {
-            offset += Bytes.readItemLength(message, offset, endOffset, OFBadActionCode.BAD_LEN);
+        LongArrayList compiled = new LongArrayList();
+        for (int offset = startOffset; offset < endOffset; ) {
+            int length = Bytes.readItemLength(message, offset, endOffset, OFBadActionCode.BAD_LEN);
+            long action = compileAction(message, offset, groups);
+            compiled.add(action);
+            if (getOpcode(action) == SET_TUNNEL_ID_HIGH) {
+                compiled.add(encode(SET_TUNNEL_ID_LOW, Bytes.readU32(message, offset + TUNNEL_ID_LOW_OFFSET)));
+            }
+            offset += length;
         }
-        long[] compiled = new long[count];
-        int offset = startOffset;
-        for (int index = 0; index < count; index++) {
-            compiled[index] = compileAction(message, offset, groups);
-            offset += Bytes.readU16(message, offset + 2);
-        }
-        return compiled;
+        return compiled.toLongArray();
     }
 
     private static long compileAction(byte[] message, int offset, GroupTable groups) throws OpenFlowException {
@@ -135,7 +143,8 @@ final class Actions {
     private static long compileSetField(byte[] message, int offset, int endOffset) throws OpenFlowException {
         int header = Bytes.readInt(message, offset);
         Oxm oxm = Oxm.findField(header);
-        if (oxm == null || (oxm.headerField == null && oxm != Oxm.MPLS_LABEL && oxm != Oxm.MPLS_TC)) {
+        if (oxm == null
+                || (oxm.headerField == null && oxm != Oxm.MPLS_LABEL && oxm != Oxm.MPLS_TC && oxm != Oxm.TUNNEL_ID)) {
             throw new OpenFlowException(OFBadActionCode.BAD_SET_TYPE);
         }
         if (Oxm.isMasked(header)) {
@@ -149,6 +158,9 @@ final class Actions {
         if (oxm.headerField != null) {
             return encodeSetField(oxm.headerField, value);
         }
+        if (oxm == Oxm.TUNNEL_ID) {
+            return encode(SET_TUNNEL_ID_HIGH, value >>> Integer.SIZE);
+        }
         boolean isLabel = oxm == Oxm.MPLS_LABEL;
         if (value > (isLabel ? Field.MPLS_LABEL : Field.MPLS_TC).maxValue) {
             throw new OpenFlowException(OFBadActionCode.BAD_SET_ARGUMENT);
@@ -160,7 +172,7 @@ final class Actions {
         return encode(SET_HEADER_FIELD + field.ordinal(), value);
     }
 
-    /** Returns the field of an action whose opcode is at least SET_HEADER_FIELD and less than SET_QUEUE. */
+    /** Returns the field of an action whose opcode is at least SET_HEADER_FIELD and less than SET_TUNNEL_ID_HIGH. */
     static HeaderField getHeaderField(long action) {
         return HEADER_FIELDS[getOpcode(action) - SET_HEADER_FIELD];
     }

@@ -45,6 +45,7 @@ public final class Frame {
     private int queueId;
     private long metadata;
     private long cookie;
+    private long tunnelId;
     private long lagNs;
     private @Nullable IntArrayList annotations;
 
@@ -112,6 +113,7 @@ public final class Frame {
         queueId = 0;
         metadata = 0;
         cookie = 0;
+        tunnelId = 0;
     }
 
     public Frame copy() {
@@ -120,6 +122,7 @@ public final class Frame {
         copy.queueId = queueId;
         copy.metadata = metadata;
         copy.cookie = cookie;
+        copy.tunnelId = tunnelId;
         copy.lagNs = lagNs;
         copy.annotations = annotations == null ? null : annotations.clone();
         return copy;
@@ -132,6 +135,15 @@ public final class Frame {
 
     public void setQueueId(int queueId) {
         this.queueId = queueId;
+    }
+
+    /** Returns the tunnel ID that the current switch has set last, or 0. No port is a tunnel, so it changes no frame. */
+    public long getTunnelId() {
+        return tunnelId;
+    }
+
+    void setTunnelId(long tunnelId) {
+        this.tunnelId = tunnelId;
     }
 
     void setCookie(long cookie) {

@@ -24,7 +24,8 @@ enum Oxm {
     ARP_THA(25, 6, null, HeaderField.ARP_THA),
     MPLS_LABEL(34, 4, Field.MPLS_LABEL, null),
     MPLS_TC(35, 1, Field.MPLS_TC, null),
-    MPLS_BOS(36, 1, Field.MPLS_BOS, null);
+    MPLS_BOS(36, 1, Field.MPLS_BOS, null),
+    TUNNEL_ID(38, 8, null, null);
 
     /** A header holds the class, the field's number, a mask flag and the length of the value and the mask. */
     static final int HEADER_LENGTH = 4;

@@ -6,6 +6,7 @@ import io.bulkhead.controller.domain.StoredIngress;
 import io.bulkhead.controller.domain.allocation.RoutingQueue;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.protocol.Ingress;
@@ -102,6 +103,7 @@ public final class IngressFlow {
 
     long programmedRevision;
     int programmedQueueClass;
+    boolean isDuplicationProgrammed;
 
     /** The number of paths that were last adopted and not rejected by the switch, even if they have failed since. */
     public int adoptedEntryCount;
@@ -146,6 +148,7 @@ public final class IngressFlow {
     public void setProgrammedPaths(List<FlowPath> newPaths, int queueClass) {
         programmedPaths = newPaths;
         programmedQueueClass = queueClass;
+        isDuplicationProgrammed = isDuplicated();
         for (int index = 0; index < newPaths.size(); index++) {
             newPaths.get(index).markProgrammed();
         }
@@ -176,6 +179,15 @@ public final class IngressFlow {
 
     public FlowSpec getSpec() {
         return request.getSpec();
+    }
+
+    public boolean isDuplicated() {
+        return FlowSpecs.isDuplicated(getSpec());
+    }
+
+    /** Returns those of {@link #paths} that carry packets. */
+    public List<FlowPath> listActivePaths() {
+        return paths.size() < 2 || isDuplicated() ? paths : paths.subList(0, 1);
     }
 
     public int getIngressSwitch() {

@@ -336,8 +336,10 @@ public final class IngressTable {
     public void programEntries(IngressFlow flow, List<FlowPath> loggedPaths) {
         List<FlowPath> paths = FlowPath.omitBrokenPaths(loggedPaths);
         int queueClass = QueueClasses.fromPriority(flow.getSpec().getPriority());
-        boolean isUnchanged =
-                paths.equals(flow.programmedPaths) && (paths.isEmpty() || queueClass == flow.programmedQueueClass);
+        boolean isUnchanged = paths.equals(flow.programmedPaths)
+                && (paths.isEmpty()
+                        || (queueClass == flow.programmedQueueClass
+                                && flow.isDuplicated() == flow.isDuplicationProgrammed));
         // A flow within one switch has no path only while that switch seems dead. If it is alive, the entry works.
         if (isUnchanged || (paths.isEmpty() && !flow.isRemoved && flow.isWithinOneSwitch())) {
             return;
@@ -375,13 +377,14 @@ public final class IngressTable {
                 flow.match,
                 queueClass,
                 Math.min(active.bandwidthKbps, last.bandwidthKbps),
-                createEntry(flow, active),
-                paths.size() == 1 ? null : createEntry(flow, last));
+                createEntry(flow, active, false),
+                paths.size() == 1 ? null : createEntry(flow, last, flow.isDuplicated()));
     }
 
-    private IngressEntry createEntry(IngressFlow flow, FlowPath path) {
+    private IngressEntry createEntry(IngressFlow flow, FlowPath path, boolean isDuplicate) {
         int endpoint = flow.destination == null ? 0 : flow.destination.getNumber();
-        return new IngressEntry(path.version, legs.createStart(path.installedLeg, path.getRouteLabel(), endpoint));
+        return new IngressEntry(
+                path.version, legs.createStart(path.installedLeg, path.getRouteLabel(), endpoint), isDuplicate);
     }
 
     /** Adds every flow's status, for a Hello. */

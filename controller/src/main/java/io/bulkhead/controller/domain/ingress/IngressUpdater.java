@@ -5,6 +5,7 @@ import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.Protection;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Ingress;
@@ -71,6 +72,10 @@ public final class IngressUpdater {
                         .setDestination(destination == null ? "" : destination.getId())
                         .setProtocol(match.protocol())
                         .setPort(match.port())
+                        .setProtection(
+                                rule.entries().stream().anyMatch(DataPlane.IngressEntry::isDuplicate)
+                                        ? Protection.ONE_PLUS_ONE
+                                        : Protection.RESTORATION)
                         .setPriority(QueueClasses.toPriority(rule.queueClass())))
                 .build();
         IngressFlow flow = flows.createFlow(request, source);

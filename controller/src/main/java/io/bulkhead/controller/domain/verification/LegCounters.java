@@ -133,8 +133,8 @@ public final class LegCounters {
             }
         }
         for (IngressFlow flow : flows.getFlows()) {
-            if (!flow.paths.isEmpty()) {
-                addSwitches(flow.paths.get(0).getLeg(), meterSwitches, portSwitches);
+            for (FlowPath path : flow.listActivePaths()) {
+                addSwitches(path.getLeg(), meterSwitches, portSwitches);
                 portSwitches.set(flow.getIngressSwitch());
             }
         }
@@ -204,10 +204,13 @@ public final class LegCounters {
 
     private void addFlow(IngressId id, long packetCount) {
         IngressFlow flow = flows.findFlow(id.match());
-        if (flow == null || flow.paths.isEmpty() || flow.paths.get(0).version != id.version()) {
+        FlowPath path = flow == null ? null : FlowPath.findVersion(flow.listActivePaths(), id.version());
+        // A copy that leaves the domain at its ingress switch bypasses the exit counter.
+        if (flow == null
+                || path == null
+                || (flow.isDuplicated() && path.route != null && path.getLeg().getLinkCount() == 0)) {
             return;
         }
-        FlowPath path = flow.paths.get(0);
         AccessPort destination = flow.destination;
         if (path.getLeg().hasExitPort()) {
             addSender(getExitKey(path.getLeg().getExitPort(), path.getRouteLabel()), id, path.getLeg(), packetCount);

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.domain.verification;
 
 import com.google.common.collect.Iterables;
+import io.bulkhead.controller.domain.ingress.FlowPath;
 import io.bulkhead.controller.domain.ingress.IngressFlow;
 import io.bulkhead.controller.domain.ingress.IngressTable;
 import io.bulkhead.controller.domain.state.DomainContext;
@@ -47,8 +48,10 @@ final class PortReservations {
         for (IngressFlow flow : flows.getFlows()) {
             int bandwidthKbps = flow.paths.isEmpty() ? 0 : flow.paths.get(0).bandwidthKbps;
             accessPorts.get(flow.source.getNumber()).inbound.reservedKbps += bandwidthKbps;
-            if (flow.destination != null && bandwidthKbps > 0 && flow.paths.get(0).route == null) {
-                accessPorts.get(flow.destination.getNumber()).outbound.reservedKbps += bandwidthKbps;
+            for (FlowPath path : flow.listActivePaths()) {
+                if (flow.destination != null && path.route == null) {
+                    accessPorts.get(flow.destination.getNumber()).outbound.reservedKbps += bandwidthKbps;
+                }
             }
         }
     }
