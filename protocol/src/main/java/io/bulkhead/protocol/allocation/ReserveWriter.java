@@ -3,6 +3,7 @@ package io.bulkhead.protocol.allocation;
 import com.google.protobuf.ByteString;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveBatch;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +13,8 @@ public final class ReserveWriter {
     /** Divides a shape from the options in a key. No field has the tag 0. */
     private static final ByteString SEPARATOR = ByteString.copyFrom(new byte[1]);
 
-    private final ReserveBatch.Builder batch = ReserveBatch.newBuilder();
-    private final Map<ByteString, Integer> templateIndexes = new HashMap<>();
-    private long lastRequestId;
+    private final List<Header> headers = new ArrayList<>();
+    private final List<PackedRequest> requests = new ArrayList<>();
 
     public static ReserveBatch packReserves(List<Reserve> reserves) {
         ReserveWriter writer = new ReserveWriter();
@@ -44,36 +44,45 @@ public final class ReserveWriter {
     }
 
     public void addRequest(Header header, PackedRequest request) {
-        batch.addFlowKeys(header.flowKey)
-                .addRequestIdDeltas(header.requestId - lastRequestId)
-                .addRanks(header.rank)
-                .addBandwidthsKbps(request.bandwidthKbps)
-                .addTemplateIndexes(addTemplate(header, request));
-        lastRequestId = header.requestId;
-        for (int budgetUs : request.budgetsUs) {
-            batch.addBudgetsUs(budgetUs);
-        }
+        headers.add(header);
+        requests.add(request);
     }
 
-    private int addTemplate(Header header, PackedRequest request) {
-        ByteString key = header.optionBytes.isEmpty()
-                ? request.shape.bytes
-                : request.shape.bytes.concat(SEPARATOR).concat(header.optionBytes);
-        Integer index = templateIndexes.get(key);
-        if (index == null) {
-            index = batch.getTemplatesCount();
-            templateIndexes.put(key, index);
-            batch.addTemplates(
-                    header.optionBytes.isEmpty()
-                            ? request.shape.template
-                            : header.options.toBuilder()
-                                    .setRequest(request.shape.template.getRequest())
-                                    .build());
-        }
-        return index;
-    }
-
+    /** Does all the work, so that another thread can. */
     public ReserveBatch buildBatch() {
+        ReserveBatch.Builder batch = ReserveBatch.newBuilder();
+        Map<ByteString, Integer> templateIndexes = new HashMap<>(2 * requests.size());
+        long lastRequestId = 0;
+        for (int index = 0; index < requests.size(); index++) {
+            Header header = headers.get(index);
+            PackedRequest request = requests.get(index);
+            batch.addFlowKeys(header.flowKey)
+                    .addRequestIdDeltas(header.requestId - lastRequestId)
+                    .addRanks(header.rank)
+                    .addBandwidthsKbps(request.bandwidthKbps)
+                    .addTemplateIndexes(addTemplate(batch, templateIndexes, header, request.shape));
+            lastRequestId = header.requestId;
+            for (int budgetUs : request.budgetsUs) {
+                batch.addBudgetsUs(budgetUs);
+            }
+        }
         return batch.build();
+    }
+
+    private static int addTemplate(
+            ReserveBatch.Builder batch, Map<ByteString, Integer> indexes, Header header, PackedRequest.Shape shape) {
+        boolean hasOptions = !header.optionBytes.isEmpty();
+        ByteString key = hasOptions ? shape.bytes.concat(SEPARATOR).concat(header.optionBytes) : shape.bytes;
+        Integer index = indexes.putIfAbsent(key, batch.getTemplatesCount());
+        if (index != null) {
+            return index;
+        }
+        batch.addTemplates(
+                hasOptions
+                        ? header.options.toBuilder()
+                                .setRequest(shape.template.getRequest())
+                                .build()
+                        : shape.template);
+        return batch.getTemplatesCount() - 1;
     }
 }

@@ -48,7 +48,7 @@ public record ParentContext(
                 changes,
                 trust,
                 new AbstractNetwork(topology, children, trust, changes, nowNs),
-                new ReserveRounds(topology, children));
+                new ReserveRounds(environment, topology, children));
     }
 
     public Settings getSettings() {

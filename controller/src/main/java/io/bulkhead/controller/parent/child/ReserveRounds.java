@@ -2,16 +2,21 @@ package io.bulkhead.controller.parent.child;
 
 import io.bulkhead.allocation.CutLedger;
 import io.bulkhead.allocation.Step;
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.ForkedLists;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.CapacityCut;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.ReplyBatch;
 import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.ReserveBatch;
 import io.bulkhead.protocol.allocation.ReplyReader;
 import io.bulkhead.protocol.allocation.ReserveWriter;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.InvalidClaimException;
 import io.bulkhead.routing.ReportedCuts;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,6 +36,10 @@ public final class ReserveRounds {
         }
     }
 
+    /** Building the batches of fewer requests takes less time than waking another thread. */
+    private static final int MIN_FORKED_REQUEST_COUNT = 512;
+
+    private final Environment environment;
     private final BoundaryTopology topology;
     private final Children children;
     private final CutLedger cuts;
@@ -44,13 +53,19 @@ public final class ReserveRounds {
     private final NavigableMap<Long, Batch> batchesByFirstId = new TreeMap<>();
     private @Nullable Batch openBatch;
 
+    /** The requests of {@link #openBatch}. */
+    private final Map<Session, ReserveWriter> writers = new LinkedHashMap<>();
+
+    private long sentRequestCount;
+
     /** A child answers in order, so the next reply is usually for the same batch. */
     private @Nullable Batch lastAnsweredBatch;
 
     private long lastRequestId;
     private long requestCount;
 
-    ReserveRounds(BoundaryTopology topology, Children children) {
+    ReserveRounds(Environment environment, BoundaryTopology topology, Children children) {
+        this.environment = environment;
         this.topology = topology;
         this.children = children;
         cuts = new CutLedger(topology.getDomainCount());
@@ -94,16 +109,25 @@ public final class ReserveRounds {
         }
         for (Step.DomainRequest request : requests) {
             openBatch.rounds().addDomain(request.domain());
-            Objects.requireNonNull(children.findSession(request.domain()))
-                    .getReserves()
-                    .addRequest(header, request.packed());
+            Session session = Objects.requireNonNull(children.findSession(request.domain()));
+            writers.computeIfAbsent(session, unused -> new ReserveWriter()).addRequest(header, request.packed());
         }
         return openBatch.rounds().closeRound(listener);
     }
 
-    /** Ends the step's batch, before any of its Reserves is sent. */
+    /** Ends the step's batch, and adds its Reserves to the children's Commands. */
     public void closeBatch(long nowNs) {
         openBatch = null;
+        int taskCount = 1 + (int) ((requestCount - sentRequestCount) / MIN_FORKED_REQUEST_COUNT);
+        Iterator<ReserveBatch> batches = ForkedLists.mapItems(
+                        environment,
+                        List.copyOf(writers.values()),
+                        1 + writers.size() / taskCount,
+                        ReserveWriter::buildBatch)
+                .iterator();
+        writers.keySet().forEach(session -> session.getOutbox().setReserves(batches.next()));
+        writers.clear();
+        sentRequestCount = requestCount;
         cuts.closeBatches();
         while (!batchesByFirstId.isEmpty()
                 && nowNs - batchesByFirstId.firstEntry().getValue().createdNs() > MAX_AGE_NS) {

@@ -3,15 +3,12 @@ package io.bulkhead.controller.parent.child;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Connection;
-import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PartialAcknowledgement;
 import io.bulkhead.protocol.Report;
-import io.bulkhead.protocol.allocation.ReserveWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -51,7 +48,6 @@ public final class Session {
     private final NavigableMap<Long, PartialListener> partialListeners = new TreeMap<>();
     private final LongArrayFIFOQueue unappliedSendTimesNs = new LongArrayFIFOQueue();
     private Commands.@Nullable Builder outbox;
-    private @Nullable ReserveWriter reserves;
 
     /** The send times of the latest Commands. The Welcome counts as sequence 0. */
     private final LongArrayFIFOQueue recentSendTimesNs = new LongArrayFIFOQueue();
@@ -70,24 +66,12 @@ public final class Session {
         lastSentNs = nowNs;
     }
 
-    public List<Hop> listUnsentHops() {
-        return outbox == null ? List.of() : outbox.getHopsList();
-    }
-
     /** Returns the Commands that the end of this step sends. */
     public Commands.Builder getOutbox() {
         if (outbox == null) {
             outbox = Commands.newBuilder().setSequence(sentSequence + 1);
         }
         return outbox;
-    }
-
-    /** Returns the batch of requests in this step's Commands. */
-    ReserveWriter getReserves() {
-        if (reserves == null) {
-            reserves = new ReserveWriter();
-        }
-        return reserves;
     }
 
     /** Runs {@code action} once the child has applied this step's commands; never, if the session ends first. */
@@ -135,10 +119,6 @@ public final class Session {
     }
 
     public void sendOutbox(long logPosition, long nowNs) {
-        if (reserves != null) {
-            getOutbox().setReserves(reserves.buildBatch());
-            reserves = null;
-        }
         if (outbox == null && nowNs - lastSentNs < HEARTBEAT_INTERVAL_NS) {
             return;
         }

@@ -97,9 +97,14 @@ public final class FlowRules {
 
     /** Returns whether a live path of either direction matches. */
     public static boolean hasLivePath(Flow flow, Predicate<Path> predicate) {
-        return flow.getDirections().stream()
-                .flatMap(direction -> direction.livePaths.stream())
-                .anyMatch(predicate);
+        for (Flow direction : flow.getDirections()) {
+            for (Path path : direction.livePaths) {
+                if (predicate.test(path)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Returns whether {@code flow} has reservations, and none that an inspection has evicted. */
@@ -108,7 +113,7 @@ public final class FlowRules {
     }
 
     public static boolean hasOverbookedPath(Flow flow) {
-        return hasLivePath(flow, path -> path.getValidity() == Validity.OVERBOOKED);
+        return flow.owner.hadInvalidPath && hasLivePath(flow, path -> path.getValidity() == Validity.OVERBOOKED);
     }
 
     /** Returns the live paths of {@code direction}, without those that match in either direction. */

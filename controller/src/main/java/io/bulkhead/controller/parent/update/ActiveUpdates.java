@@ -15,6 +15,9 @@ final class ActiveUpdates {
     /** In the order of their start. Ended ones stay until they are the majority. */
     private final List<Update> updates = new ArrayList<>();
 
+    /** Those that began with a {@link FailureHistory}, and so may have less than a whole deadline. */
+    private final List<Update> penalizedUpdates = new ArrayList<>();
+
     private int activeCount;
 
     ActiveUpdates(EngineContext context, Consumer<Flow> demandEnder) {
@@ -28,6 +31,18 @@ final class ActiveUpdates {
 
     List<Update> findUpdates(Predicate<Update> predicate) {
         return filterUpdates(updates, predicate);
+    }
+
+    /** Returns those that began until {@code maxStartNs}, or with a history, and satisfy {@code predicate}. It visits no others. */
+    List<Update> findOldOrPenalizedUpdates(long maxStartNs, Predicate<Update> predicate) {
+        penalizedUpdates.removeIf(update -> update.getPhase().isFinal() || update.startNs <= maxStartNs);
+        int oldCount = 0;
+        while (oldCount < updates.size() && updates.get(oldCount).startNs <= maxStartNs) {
+            oldCount++;
+        }
+        List<Update> candidates = new ArrayList<>(updates.subList(0, oldCount));
+        candidates.addAll(penalizedUpdates);
+        return filterUpdates(candidates, predicate);
     }
 
     /** Returns those that have not ended, and satisfy {@code predicate}. */
@@ -45,6 +60,9 @@ final class ActiveUpdates {
         demand.update = update;
         FlowTask.of(flow).update = update;
         updates.add(update);
+        if (update.hasPenalties()) {
+            penalizedUpdates.add(update);
+        }
         activeCount++;
 
         return update;

@@ -34,13 +34,18 @@ final class UpdateTimeouts {
         update.addPenalty(lastDomain, updates.computePenalty(context.parent.getTimeNs() - update.getRoundStartNs()));
     }
 
-    /** Returns, in one pass over all, the few updates that a timeout could end. */
+    /**
+     * Returns the few updates that a timeout could end. An update's penalties grow no faster than its age, so one without a
+     * history cannot be late in its first deadline. The last quarter covers the rounding of the clock.
+     */
     List<Update> findDelayedUpdates(long nowNs) {
         long deadlineNs = context.settings.deadlineNs();
         boolean hasActivationDelay =
                 children.getAll().stream().anyMatch(child -> child.getActivationDelayNs(nowNs - 2 * deadlineNs) > 0);
         long maxRoundStartNs = hasActivationDelay ? nowNs : nowNs - deadlineNs;
-        return updates.findUpdates(update -> update.hasPenalties() || update.getRoundStartNs() <= maxRoundStartNs);
+        return updates.findOldOrPenalizedUpdates(
+                hasActivationDelay ? nowNs : context.parent.deadlines().findStartNs(deadlineNs * 3 / 4),
+                update -> update.hasPenalties() || update.getRoundStartNs() <= maxRoundStartNs);
     }
 
     /** Ends those of {@code delayed} that have waited too long for a domain. */
