@@ -122,9 +122,9 @@ public final class Route {
     boolean isUnobserved;
 
     /** The leaf numbers of the domains at which its regions have located a fault, and the time of the latest such report. */
-    public IntSet locatedLeaves = IntSets.emptySet();
+    IntSet locatedLeaves = IntSets.emptySet();
 
-    public long locatedNs = Long.MIN_VALUE;
+    long locatedNs = Long.MIN_VALUE;
 
     /** A probe has travelled along it. */
     private boolean isVerified;
