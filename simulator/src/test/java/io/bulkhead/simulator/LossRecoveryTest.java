@@ -43,6 +43,25 @@ class LossRecoveryTest {
         assertRecoveryFromShortTotalLoss(Map.of("a", "west", "c", "west", "d", "west", "e", "east"));
     }
 
+    /** The region impairs every route through the domain that it excludes, and has no counter behind that domain. */
+    @Test
+    void idleFlowIsOkAgainAfterTheExclusionOfARegionsOnlyTransitDomain() {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, Map.of("b", "west", "x", "west"), "200 a b e", "200 c b f", "200 d b g", "200 b x");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        fixture.startFlow("c", "f");
+        fixture.startFlow("d", "g");
+        fixture.runForMs(2_000);
+        fixture.dropPackets(true, wire -> wire.equals(fixture.getWire("b")));
+        fixture.measureMsUntil(() -> fixture.getRecord(flow).getHealth().getCause() == FlowHealth.Cause.PACKET_LOSS);
+        assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(FlowHealth.Cause.PACKET_LOSS);
+
+        fixture.dropPackets(true, wire -> false);
+        fixture.runForMs(300_000);
+
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.OK);
+    }
+
     private static void assertRecoveryFromShortTotalLoss(Map<String, String> regionIds) {
         ChainFixture fixture = new ChainFixture(Conditions.FAST, regionIds, "200 a c d e");
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);

@@ -412,15 +412,25 @@ final class RouteChecks {
             lossy.impairment = new Impairment(LOSSY_HEALTH, lossy.impairment.fromIndex(), lossy.impairment.toIndex());
             failures.impairRoute(lossy.route, lossy.impairment);
         }
-        int packetCount = lossy.hasSteadyLoss || lossy.deliversSomePackets
-                ? RECOVERY_COUNT_AFTER_STEADY_LOSS
-                : RECOVERY_COUNT_AFTER_TOTAL_LOSS;
-        if (check.meter.isLossFree(lossy.impairment.fromIndex(), lossy.impairment.toIndex(), packetCount)) {
+        if (hasRecovered(lossy, check.meter)) {
             lossyRoutesByLabel.remove(check.route.label);
-
             if (lossy.impairment.equals(check.route.getImpairment())) {
                 failures.clearImpairment(check.route);
             }
         }
+    }
+
+    /** A route that is impaired for a whole domain's loss needs the counter behind that domain. */
+    private boolean hasRecovered(LossyRoute lossy, LossMeter meter) {
+        int fromIndex = lossy.impairment.fromIndex();
+        int toIndex = Math.max(fromIndex + 1, lossy.impairment.toIndex());
+        if (fromIndex == lossy.impairment.toIndex() && lossy.route.domains[toIndex] == topology.getOutsideDomain()) {
+            // Only the group above has that counter, and it checks the route itself.
+            return !trust.isBlackhole(lossy.route.domains[fromIndex]);
+        }
+        int packetCount = lossy.hasSteadyLoss || lossy.deliversSomePackets
+                ? RECOVERY_COUNT_AFTER_STEADY_LOSS
+                : RECOVERY_COUNT_AFTER_TOTAL_LOSS;
+        return meter.isLossFree(fromIndex, toIndex, packetCount);
     }
 }
