@@ -24,10 +24,17 @@ class UnreportedFaultTest {
     private static final int FULL_HOST_FRAME_LENGTH = 1514;
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void smallMtuInALateTransitDomainIsNotOkAfterAFailoverOfItsRegion() {
-        ChainFixture fixture =
-                new ChainFixture(Conditions.FAST, Map.of("a", "west", "b", "west", "e", "east"), "200 a b e");
+        assertNotOkBeforeTheTransitDomainReports(Map.of("a", "west", "b", "west", "e", "east"));
+    }
+
+    @Test
+    void smallMtuInALateTransitDomainIsNotOkAfterAFailoverOfTheParent() {
+        assertNotOkBeforeTheTransitDomainReports(Map.of());
+    }
+
+    private static void assertNotOkBeforeTheTransitDomainReports(Map<String, String> regionIds) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, regionIds, "200 a b e");
         Wire limited = fixture.getWire("b");
         fixture.fabric.setFrameFilter(
                 (wire, frame) -> !wire.link().equals(limited.link()) || frame.getLength() <= FULL_HOST_FRAME_LENGTH);

@@ -285,7 +285,7 @@ public final class FindingTracker {
             total = addLink(total, route.getLinks(index));
             total = addLeg(total, context.topology().getToDomain(route.getLinks(index)), route.getLegIds(index));
         }
-        if (endsInSilentChild(route)) {
+        if (hasReport && hasUnverifiedLeg(route)) {
             return (total == null ? ImpairedLeg.newBuilder() : total.toBuilder())
                     .setIsUnverified(true)
                     .build();
@@ -293,13 +293,20 @@ public final class FindingTracker {
         return total;
     }
 
-    /** The neighbours' counters verify a silent transit domain, but no counter follows the last leg. */
-    private boolean endsInSilentChild(RouteRecord route) {
-        if (route.getLinksCount() == 0) {
-            return false;
+    /**
+     * The neighbours' counters verify a silent transit domain whose last findings this controller has. No counter follows the
+     * last leg.
+     */
+    private boolean hasUnverifiedLeg(RouteRecord route) {
+        for (int index = 0; index < route.getLinksCount(); index++) {
+            int domain = context.topology().getToDomain(route.getLinks(index));
+            if ((index == route.getLinksCount() - 1 || findingsByDomain[domain] == null)
+                    && domain != context.topology().getOutsideDomain()
+                    && isSilent(domain)) {
+                return true;
+            }
         }
-        int lastDomain = context.topology().getToDomain(route.getLinks(route.getLinksCount() - 1));
-        return hasReport && lastDomain != context.topology().getOutsideDomain() && isSilent(lastDomain);
+        return false;
     }
 
     /** A leg ID counts only in {@code domain}, so that no child can name a path that does not cross it. */
