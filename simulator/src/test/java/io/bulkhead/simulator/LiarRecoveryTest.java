@@ -228,6 +228,10 @@ class LiarRecoveryTest {
     @ParameterizedTest
     @ValueSource(strings = {"b", "c"})
     void regionWithLostDisksFindsItsOverbookedLinkAfterTheRecovery(String destination) {
+        assertEvictionAfterLossOfDisks(destination, 8_000);
+    }
+
+    private static void assertEvictionAfterLossOfDisks(String destination, long absenceMs) {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST, Map.of("a", "west", "b", "west", "d", "west"), "200/100 a b", "200 b c", "200 b d");
         Group region = fixture.cluster.getGroup("west");
@@ -242,11 +246,18 @@ class LiarRecoveryTest {
 
         fixture.cluster.changeParentInventory(
                 "west", inventory -> inventory.getBoundaryLinksBuilder(0).setReservableKbps(100));
-        fixture.cluster.getGroup("d").injectFault(Group.Fault.KILL, 8_000 * MILLISECOND_NS, true);
+        fixture.cluster.getGroup("d").injectFault(Group.Fault.KILL, absenceMs * MILLISECOND_NS, true);
         region.loseDisks(false, 0);
         fixture.runForMs(30_000);
 
         assertThat(flows).map(fixture::isForwarding).containsExactly(true, false);
+    }
+
+    /** A liar can prolong a recovery in the same way as the absent domain does. */
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "c"})
+    void regionFindsItsOverbookedLinkDuringARecoveryThatDoesNotEnd(String destination) {
+        assertEvictionAfterLossOfDisks(destination, 60_000);
     }
 
     private static List<FlowSpec> overbookLink(ContainmentFixture fixture, Liar liar, int maxLatencyUs) {

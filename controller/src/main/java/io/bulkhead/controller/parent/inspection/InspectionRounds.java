@@ -66,7 +66,7 @@ final class InspectionRounds {
     private final Long2ObjectLinkedOpenHashMap<Round> roundsById = new Long2ObjectLinkedOpenHashMap<>();
     private long lastRequestId;
 
-    /** {@code onUnsettled} receives the number of each child that is late, or reports a bottleneck. */
+    /** {@code onUnsettled} receives the number of each child that is late, or is at a bottleneck. */
     InspectionRounds(ParentContext parent, IntConsumer onUnsettled) {
         this.parent = parent;
         this.onUnsettled = onUnsettled;
@@ -167,9 +167,10 @@ final class InspectionRounds {
             if (link != PathPart.NO_LINK && !topology.isOuterLink(link >> 1)) {
                 latencyUs += topology.getLatencyUs(link);
                 srlgs.addAll(topology.getLink(link >> 1).getSharedSrlgsList());
-                // A group that has lost state may count both a flow's logged path and its retained hops.
                 long toleratedKbps = LinkCapacities.getToleratedKbps(topology.getLink(link >> 1));
-                if (!parent.counters().isRecovering() && parent.ledger().getReservedKbps(link) > toleratedKbps) {
+                if (parent.ledger().getReservedKbps(link) > toleratedKbps) {
+                    // Only a pass over one of the link's ends has all its paths.
+                    onUnsettled.accept(visit.domain());
                     joined.addBottlenecks(createBottleneck(BoundaryTopology.NO_DOMAIN, link, toleratedKbps));
                 }
             }

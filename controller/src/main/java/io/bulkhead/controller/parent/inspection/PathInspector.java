@@ -78,7 +78,6 @@ public final class PathInspector {
     private long nextPassNs = Long.MIN_VALUE;
     private long lastSessionNs;
     private long passCount;
-    private boolean wasRecovering;
     private BottleneckLoads lastLoads = new BottleneckLoads();
 
     public PathInspector(ParentContext parent, UpdateEngine engine) {
@@ -136,11 +135,6 @@ public final class PathInspector {
 
     public void runTick(long nowNs) {
         rounds.expireRounds(nowNs);
-        if (wasRecovering && !parent.counters().isRecovering()) {
-            // A pass during the recovery skips unsurveyed flows and the group's own links.
-            parent.children().getAll().forEach(child -> schedulePass(child.number, ROUTINE_DELAY_NS));
-        }
-        wasRecovering = parent.counters().isRecovering();
         if (pass == null && nowNs >= nextPassNs) {
             pass = startPassIfDue(nowNs);
         }
