@@ -9,6 +9,7 @@ import io.bulkhead.model.QueueClasses;
 import io.bulkhead.protocol.RelayedRequest;
 import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.protocol.SurveyedPath;
+import java.util.stream.LongStream;
 
 /** Tells whether a surveyed entry is for a later request than the top group's log has for its match. */
 public final class LaterEntries {
@@ -25,8 +26,17 @@ public final class LaterEntries {
                 && entry.getPathsList().stream()
                         .filter(path -> direction.findHeldPath(path.getVersion()) == null)
                         .anyMatch(path -> Path.isChildVersion(direction, path.getVersion())
-                                ? contradictsRequest(entry, path, direction.getSpec())
+                                ? !mayHaveEarlierRequest(direction)
+                                        && contradictsRequest(entry, path, direction.getSpec())
                                 : counters.isVersionAfterLog(path.getVersion()));
+    }
+
+    /** Returns whether the log itself shows that the entry may be for an earlier request, whose form it no longer has. */
+    private static boolean mayHaveEarlierRequest(Flow direction) {
+        return direction.isDeleteRequested()
+                ? direction.getPathsRevision() != direction.getOfferedRevision()
+                : LongStream.of(direction.getPathsRevision(), direction.getOfferedRevision())
+                        .anyMatch(revision -> revision != 0 && revision != direction.getRevision());
     }
 
     /** A child's versions have no order, and it replaces paths without its parent. So only the entry's form shows a modification. */

@@ -1,0 +1,37 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.ChainFixture.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.simulator.cluster.Group.Fault;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A flow is modified while its source domain loses its disks, and the groups above keep theirs. */
+class AdoptedFlowTest {
+    /** The parent has never heard of the entry's version, and its rate is that of the earlier revision. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void entryOfAnEarlierRevisionIsNoOrphan(boolean isDeleted) {
+        ChainFixture fixture = new ChainFixture("200 a b c");
+        fixture.liar.getScript("a").reportFilter =
+                report -> report.toBuilder().clearIngresses().build();
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "a").setSource(ChainFixture.TWIN_ENDPOINT), 200);
+        assertThat(fixture.isForwarding(flow)).isTrue();
+        fixture.cluster.getGroup("a").loseDisks(false, 2_000 * MS);
+        fixture.liar.getScript("a").reportFilter = report -> report;
+        fixture.putFlow(flow.toBuilder().setBandwidthKbps(200), 100);
+        if (isDeleted) {
+            fixture.deleteFlow(flow, 100);
+        }
+
+        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Fault.KILL, 0, false);
+        fixture.runForMs(15_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(isDeleted ? FlowState.DELETED : FlowState.INSTALLED);
+        assertThat(fixture.isForwarding(flow)).isEqualTo(!isDeleted);
+    }
+}
