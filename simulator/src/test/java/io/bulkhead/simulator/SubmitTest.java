@@ -8,6 +8,7 @@ import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.GatewayMessage;
@@ -17,6 +18,7 @@ import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.runtime.Scheduler;
@@ -64,11 +66,18 @@ class SubmitTest {
         assertThat(submitChange(put.setExpectedRevision(revision)).getRevision())
                 .isEqualTo(revision);
 
+        cluster.getGroup("a").injectFault(Group.Fault.PAUSE, 8 * SECOND_NS, true);
         long deleteRevision = submitChange(delete.setExpectedRevision(revision)).getRevision();
         assertThat(submitChange(delete).getCode()).isEqualTo(REVISION_MISMATCH);
         assertThat(submitChange(delete.setExpectedRevision(deleteRevision)).getRevision())
                 .isEqualTo(deleteRevision);
         assertThat(submitChange(delete.clearExpectedRevision()).getRevision()).isEqualTo(deleteRevision);
+
+        scheduler.runFor(10 * SECOND_NS);
+        assertThat(cluster.getOperator().findState("f1")).isEqualTo(FlowState.DELETED);
+        assertThat(submitChange(delete).getRevision()).isEqualTo(deleteRevision);
+        assertThat(submitChange(delete.setExpectedRevision(deleteRevision)).getCode())
+                .isEqualTo(REVISION_MISMATCH);
     }
 
     @Test

@@ -196,7 +196,9 @@ public final class RequestHandler {
         long revision = getRevision(id, overlay);
         if (overlay.findById(id) == null) {
             // A read shows the revision of a pending delete, so that one matches too.
-            return meetsPrecondition(change, 0) || change.getExpectedRevision() == revision
+            boolean namesPendingDelete =
+                    change.getExpectedRevision() == revision && getFlow(id).getState() != FlowState.DELETED;
+            return meetsPrecondition(change, 0) || namesPendingDelete
                     ? buildAcceptance(isDryRun ? 0 : revision)
                     : buildMismatch(change, 0);
         }
