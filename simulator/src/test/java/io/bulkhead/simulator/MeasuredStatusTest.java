@@ -7,6 +7,8 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.FlowHealth.Cause;
 import io.bulkhead.protocol.FlowHealth.Level;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Conditions;
@@ -76,6 +78,30 @@ class MeasuredStatusTest {
 
         assertThat(fixture.getRecord(flow).getMeasurement().getLossPpm()).isBetween(500, 2_000);
         assertThat(fixture.getRecord(other).hasMeasurement()).isFalse();
+    }
+
+    /** Open vSwitch restarts a meter's counter when its rate changes. The next reading is above the last one. */
+    @Test
+    void counterThatRestartsBetweenDistantReadingsIsNoMeasuredLoss() {
+        ChainFixture fixture = createFixture(false);
+        FlowSpec flow = fixture.startFlow("a", "e");
+        ScriptedLiar.Script destination = fixture.liar.getScript("e");
+        fixture.runForMs(15_000);
+        destination.reportFilter = report -> report.toBuilder().clearCounters().build();
+        fixture.runForMs(40_000);
+
+        destination.reportFilter = report -> {
+            Report.Builder restarted = report.toBuilder();
+            for (RouteCounters.Builder counters : restarted.getCountersBuilderList()) {
+                for (int index = 0; index < counters.getPacketCountsCount(); index++) {
+                    counters.setPacketCounts(index, counters.getPacketCounts(index) - 1_500);
+                }
+            }
+            return restarted.build();
+        };
+        fixture.runForMs(30_000);
+
+        assertThat(fixture.getRecord(flow).getMeasurement().getLossPpm()).isZero();
     }
 
     @Test

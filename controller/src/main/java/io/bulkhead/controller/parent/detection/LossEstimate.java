@@ -34,6 +34,10 @@ final class LossEstimate {
 
     /** The difference at one instant was from {@code lowDifference} to {@code highDifference}. */
     void addSample(long lowDifference, long highDifference, long newSentCount) {
+        if (highDifference >= sentCount) {
+            // The last counter has no more than the packets since the previous sample, so it may have restarted unseen.
+            resetBaseline();
+        }
         minDifference = sampleCount == 0 ? lowDifference : Math.min(minDifference, lowDifference);
         maxDifference = sampleCount == 0 ? highDifference : Math.max(maxDifference, highDifference);
         sentCount = newSentCount;
