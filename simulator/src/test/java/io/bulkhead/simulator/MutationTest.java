@@ -10,8 +10,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bulkhead.adversary.BatchEdits;
 import io.bulkhead.adversary.ForwardingDataPlane;
+import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.MeterLimit;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Report;
@@ -19,6 +22,7 @@ import io.bulkhead.simulator.check.Violation;
 import io.bulkhead.simulator.check.Violation.Invariant;
 import io.bulkhead.simulator.cluster.CommandFilter;
 import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.cluster.Group.Fault;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
@@ -75,6 +79,44 @@ class MutationTest {
             }
         });
         assertCaught(lateSegments, MutationTest::changePath, Invariant.WHOLE_PATH);
+    }
+
+    /** The parent does not know the links' SRLG, and hears of no path, so the operator is shown none. */
+    @Test
+    void catchesSharedSrlgOfPathsThatNoRecordShows() {
+        NetworkBuilder builder = new NetworkBuilder();
+        Switch source = builder.addDomain("a", 1).get(0);
+        Switch destination = builder.addDomain("e", 2).get(1);
+        builder.addLink(source, destination, 500, TestNetworks.WIDE_KBPS, List.of("duct"));
+        builder.addLink(source, destination, 600, TestNetworks.WIDE_KBPS, List.of("duct"));
+        ScriptedLiar liar = new ScriptedLiar();
+        Simulation simulation = Simulation.start(scheduler, builder.build(), liar);
+        simulation
+                .cluster()
+                .changeParentInventory(
+                        Network.PARENT_GROUP,
+                        inventory -> inventory
+                                .getBoundaryLinksBuilderList()
+                                .forEach(BoundaryLink.Builder::clearSharedSrlgs));
+        simulation.cluster().getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 0, false);
+        scheduler.runFor(5_000 * MILLISECOND_NS);
+        installFlow(
+                simulation,
+                createFlow(1, NARROW_KBPS).toBuilder()
+                        .setDiversityGroup("relays")
+                        .build());
+        liar.getScript("a").reportFilter =
+                report -> report.toBuilder().clearIngresses().build();
+
+        simulation
+                .getOperator()
+                .putFlow(createFlow(2, NARROW_KBPS).toBuilder()
+                        .setDiversityGroup("relays")
+                        .build());
+
+        assertThatThrownBy(() -> scheduler.runFor(500 * MILLISECOND_NS))
+                .isInstanceOf(Violation.class)
+                .hasMessageStartingWith(Invariant.GROUP_DIVERSITY.name());
     }
 
     @Test

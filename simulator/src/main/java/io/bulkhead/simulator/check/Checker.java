@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.Message;
+import io.bulkhead.controller.parent.state.FlowRecords;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Link;
@@ -43,6 +44,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
 
     private final Scheduler scheduler;
     private final Fabric fabric;
+    private final Cluster cluster;
     private final Map<String, RequestHistory> histories = new LinkedHashMap<>();
     private final Map<FlowKey, FlowMonitor> monitors = new LinkedHashMap<>();
     private final DecisionClocks clocks;
@@ -55,6 +57,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
     public Checker(Scheduler scheduler, Fabric fabric, Cluster cluster) {
         this.scheduler = scheduler;
         this.fabric = fabric;
+        this.cluster = cluster;
         Network network = fabric.getNetwork();
         Stream.concat(
                         network.switches().stream().map(Switch::id),
@@ -117,8 +120,19 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         }
         if (isPathChanged) {
             checkActiveLoad();
-            FlowRuleChecks.checkGroups(monitors.values());
+            FlowRuleChecks.checkGroups(monitors.values(), this::isOfferedAsRegular);
         }
+    }
+
+    /** A commit is logged before any switch has it, and its path may end before a record shows it. */
+    private boolean isOfferedAsRegular(long version) {
+        return cluster.findReplicatedParent() == null
+                && FlowRecords.readRecords(
+                                cluster.getGroup(Network.PARENT_GROUP).copyStore())
+                        .stream()
+                        .filter(record -> !record.getProvisionalVersionsList().contains(version))
+                        .flatMap(record -> record.getOfferedPathsList().stream())
+                        .anyMatch(path -> path.getVersion() == version);
     }
 
     private void checkActiveLoad() {
@@ -185,7 +199,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         history.addRecord(record);
         statuses.checkRecord(history, record);
         if (!record.getSpec().getDiversityGroup().isEmpty()) {
-            FlowRuleChecks.checkGroups(monitors.values());
+            FlowRuleChecks.checkGroups(monitors.values(), this::isOfferedAsRegular);
         }
     }
 

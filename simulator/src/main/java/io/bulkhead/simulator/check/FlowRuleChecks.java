@@ -16,14 +16,19 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /** The invariants of {@code bidirectional} and {@code diversity_group}, on the paths that the switches' tables give. */
 final class FlowRuleChecks {
     private static final String SRLG_PREFIX = "srlg ";
 
-    private record MemberPath(String flowId, String group, Walk walk, boolean isRegular) {
+    private record MemberPath(String flowId, String group, Walk walk, boolean wasShownAsRegular) {
         MemberPath(FlowMonitor monitor, String group, Walk walk) {
             this(monitor.history.flowId, group, walk, monitor.history.wasShownAsRegular(walk.version()));
+        }
+
+        boolean isRegular(LongPredicate isOfferedAsRegular) {
+            return wasShownAsRegular || isOfferedAsRegular.test(walk.version());
         }
     }
 
@@ -31,9 +36,9 @@ final class FlowRuleChecks {
 
     /**
      * At every instant, healthy paths of two members share no link, and no switch but an end switch. They share an SRLG only
-     * if one is provisional, which is checked as soon as the operator has seen both.
+     * if one is provisional. For a version that the operator has not seen, {@code isOfferedAsRegular} tells that.
      */
-    static void checkGroups(Collection<FlowMonitor> monitors) {
+    static void checkGroups(Collection<FlowMonitor> monitors, LongPredicate isOfferedAsRegular) {
         List<MemberPath> paths = new ArrayList<>();
         for (FlowMonitor monitor : monitors) {
             for (Walk walk : monitor.getWalks()) {
@@ -43,7 +48,7 @@ final class FlowRuleChecks {
                 }
             }
         }
-        checkPairs(paths);
+        checkPairs(paths, isOfferedAsRegular);
     }
 
     /** At quiescence, no earlier failure excuses the paths of {@code installedMonitors}. */
@@ -57,25 +62,26 @@ final class FlowRuleChecks {
                 }
             }
         }
-        checkPairs(paths);
+        checkPairs(paths, version -> true);
     }
 
-    private static void checkPairs(List<MemberPath> paths) {
+    private static void checkPairs(List<MemberPath> paths, LongPredicate isOfferedAsRegular) {
         for (int index = 0; index < paths.size(); index++) {
             MemberPath first = paths.get(index);
             for (MemberPath second : paths.subList(0, index)) {
                 if (first.group.equals(second.group)
                         && !first.flowId.equals(second.flowId)
-                        && shareRisk(first, second)) {
+                        && shareRisk(first, second, isOfferedAsRegular)) {
                     throw new Violation(GROUP_DIVERSITY, first + " shares a risk with " + second);
                 }
             }
         }
     }
 
-    private static boolean shareRisk(MemberPath first, MemberPath second) {
+    private static boolean shareRisk(MemberPath first, MemberPath second, LongPredicate isOfferedAsRegular) {
         return Sets.intersection(collectTransitRisks(first.walk), collectTransitRisks(second.walk)).stream()
-                .anyMatch(risk -> !risk.startsWith(SRLG_PREFIX) || (first.isRegular && second.isRegular));
+                .anyMatch(risk -> !risk.startsWith(SRLG_PREFIX)
+                        || (first.isRegular(isOfferedAsRegular) && second.isRegular(isOfferedAsRegular)));
     }
 
     /**
