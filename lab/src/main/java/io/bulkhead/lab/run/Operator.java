@@ -105,7 +105,7 @@ public final class Operator implements AutoCloseable {
             List<Future<?>> reads = new ArrayList<>();
             for (String flowId : flowIds) {
                 reads.add(readers.submit(() -> {
-                    states.recordListedFlow(readFlowOrTombstone(client, flowId));
+                    states.recordFlow(readFlowOrTombstone(client, flowId));
                     return null;
                 }));
             }

@@ -46,7 +46,7 @@ final class StateLog implements FlowEventListener {
         changedFlowIds = new HashSet<>();
     }
 
-    /** Returns the flows that have had an event since {@link #trackChanges}. A listed row may be older than its delete. */
+    /** Returns the flows that have had an event since {@link #trackChanges}. */
     synchronized List<String> copyChangedFlowIds() {
         return changedFlowIds == null ? List.of() : List.copyOf(changedFlowIds);
     }
@@ -56,7 +56,14 @@ final class StateLog implements FlowEventListener {
         this.failure = failure;
     }
 
+    /** A listing is a snapshot that may take seconds to arrive, so an event since its start may be newer than its row. */
     synchronized void recordListedFlow(Flow flow) {
+        if (changedFlowIds == null || !changedFlowIds.contains(flow.id())) {
+            recordFlow(flow);
+        }
+    }
+
+    synchronized void recordFlow(Flow flow) {
         entries.add(new Entry(LabClock.getTimeNs(), flow.id(), flow.revision(), flow.state(), flow.reason()));
     }
 
