@@ -51,6 +51,18 @@ class RuleDecodingTest {
     }
 
     @Test
+    void decodesBothPathsOfOneEntry() {
+        List<IngressEntry> entries = List.of(
+                new IngressEntry(7, START),
+                new IngressEntry(1L << 62 | 1L << 31, new LegStart(501, 501 - DataPlane.MIN_LABEL, 0, PORT + 1), true));
+
+        SwitchRules rules =
+                decodeRules(tables -> tables.putIngress(MATCH, QueueClasses.BULK, 64, entries.get(0), entries.get(1)));
+
+        assertThat(rules.ingresses()).containsExactly(new IngressRule(MATCH, QueueClasses.BULK, 64, entries));
+    }
+
+    @Test
     void underestimatesARateByAtMostTheStatedError() {
         for (long rateKbps : LongStream.rangeClosed(1, 600).toArray()) {
             SwitchRules rules = decodeRules(

@@ -6,5 +6,8 @@ public enum Profile {
     BASIC,
 
     /** Also the machines' speed, the controllers' settings, storms, long outages, lost disks, and liars with one tactic. */
-    FULL
+    FULL,
+
+    /** Also the flows that a substation needs, such as those with 1+1 protection. */
+    SUBSTATION
 }

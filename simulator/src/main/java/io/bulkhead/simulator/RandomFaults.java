@@ -42,7 +42,7 @@ final class RandomFaults {
             faults.stream().filter(fault -> scheduler.drawChance(0.5)).forEach(enabledFaults::add);
         }
         fabric.setControlFrameFaultRate(scheduler.drawChance(0.5) ? 0.2 : 0);
-        if (profile == Profile.FULL) {
+        if (profile != Profile.BASIC) {
             enableFault(0.4, () -> scheduler.drawElement(cluster.getGroups()).slowDown(drawFaultDuration()));
             enableFault(0.2, () -> loseDisks(drawDomain()));
             List<Group> regions = cluster.getGroups().stream()

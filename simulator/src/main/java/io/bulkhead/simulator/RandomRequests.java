@@ -3,6 +3,7 @@ package io.bulkhead.simulator;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.Protection;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.simulator.cluster.Operator;
@@ -22,10 +23,16 @@ final class RandomRequests {
     private final Operator operator;
     private final List<FlowSpec> flows = new ArrayList<>();
     private final List<FlowSpec> deletedFlows = new ArrayList<>();
+    private final boolean hasSubstations;
     private int lastPort;
     private int groupDrawCount;
 
     RandomRequests(Simulation simulation) {
+        this(simulation, Profile.BASIC);
+    }
+
+    RandomRequests(Simulation simulation, Profile profile) {
+        hasSubstations = profile == Profile.SUBSTATION;
         scheduler = simulation.scheduler();
         network = simulation.fabric().getNetwork();
         operator = simulation.getOperator();
@@ -107,6 +114,10 @@ final class RandomRequests {
             if (scheduler.drawChance(0.2)) {
                 spec.addDiversity(diversity);
             }
+        }
+        if (hasSubstations) {
+            boolean isDuplicated = spec.getDiversityCount() > 0 && scheduler.drawChance(0.7);
+            spec.setProtection(isDuplicated ? Protection.ONE_PLUS_ONE : Protection.RESTORATION);
         }
         if (scheduler.drawChance(0.15)) {
             spec.addExcludeDomains(scheduler.drawElement(network.domains()).id());

@@ -85,7 +85,7 @@ public final class RandomScenario {
         this.scale = scale;
         this.liar = liar;
         scheduler = simulation.scheduler();
-        requests = new RandomRequests(simulation);
+        requests = new RandomRequests(simulation, options.profile());
         faults = new RandomFaults(simulation, options.profile());
 
         containment = new ContainmentChecker(
@@ -97,7 +97,7 @@ public final class RandomScenario {
         Scheduler scheduler = new Scheduler(seed, traceSink);
         Throwable failure = null;
         try {
-            boolean isFull = options.profile() == Profile.FULL;
+            boolean isFull = options.profile() != Profile.BASIC;
             if (isFull) {
                 scheduler.setConditions(new RandomConditions(scheduler).drawConditions());
             }
@@ -150,7 +150,7 @@ public final class RandomScenario {
     }
 
     private boolean drawFullChance(double probability) {
-        return options.profile() == Profile.FULL && scheduler.drawChance(probability);
+        return options.profile() != Profile.BASIC && scheduler.drawChance(probability);
     }
 
     /** Gives the loss and latency detectors traffic and time. Every installed flow is a bystander. */

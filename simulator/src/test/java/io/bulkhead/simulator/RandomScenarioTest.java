@@ -30,7 +30,9 @@ class RandomScenarioTest {
         "FULL, LIAR, 2, 15",
         "FULL, MODEL, 3, 80",
         "FULL, LIAR, 3, 3",
-        "FULL, MODEL, 4, 40"
+        "FULL, MODEL, 4, 40",
+        "SUBSTATION, MODEL, 2, 60",
+        "SUBSTATION, MODEL, 3, 20"
     })
     void keepsInvariantsOnFixedSeeds(Profile profile, ParentMode mode, int tierCount, int seedCount) throws Exception {
         List<Result> results = new ArrayList<>();

@@ -156,8 +156,8 @@ public final class FlowQueries {
                 : inventory.getEndpointDomainId(source);
         List<FlowView.Path> paths = new ArrayList<>();
         for (FlowHistory.Path path : entry.getPathsList()) {
-            paths.add(FlowView.Path.create(
-                    inventory, sourceDomainId, paths.size(), path.getLinksList(), path.getLatencyUs()));
+            String role = FlowView.Path.getRole(paths.size(), entry.getIsDuplicated());
+            paths.add(FlowView.Path.create(inventory, sourceDomainId, role, path.getLinksList(), path.getLatencyUs()));
         }
         boolean isRefused = entry.getState() == FlowState.REFUSED;
         return new HistoryEntry(

@@ -3,6 +3,7 @@ package io.bulkhead.gateway.resource;
 import io.bulkhead.gateway.parent.FlowHealths;
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.QueueModel;
@@ -40,31 +41,32 @@ record FlowView(
 
     record Path(String role, List<String> domains, List<String> boundaryLinks, int latencyUs) {
         /** {@code index} is the path's position among its flow's, of which the first is active. */
-        static Path create(
-                InventoryIndex inventory, String sourceDomainId, int index, List<Integer> links, int latencyUs) {
-            return new Path(
-                    getRole(index),
-                    inventory.listDomainIds(sourceDomainId, links),
-                    inventory.listLinkIds(links),
-                    latencyUs);
+        static String getRole(int index, boolean isDuplicated) {
+            return index == 0 || isDuplicated ? "active" : "standby";
         }
 
-        static String getRole(int index) {
-            return index == 0 ? "active" : "standby";
+        static List<Path> listPaths(FlowSpec spec, List<PathRecord> records, InventoryIndex inventory) {
+            List<Path> paths = new ArrayList<>(records.size());
+            for (PathRecord path : records) {
+                paths.add(create(
+                        inventory,
+                        inventory.getEndpointDomainId(spec.getSource()),
+                        getRole(paths.size(), FlowSpecs.isDuplicated(spec)),
+                        path.getRoute().getLinksList(),
+                        path.getLatencyUs()));
+            }
+            return paths;
+        }
+
+        static Path create(
+                InventoryIndex inventory, String sourceDomainId, String role, List<Integer> links, int latencyUs) {
+            return new Path(
+                    role, inventory.listDomainIds(sourceDomainId, links), inventory.listLinkIds(links), latencyUs);
         }
     }
 
     static FlowView create(FlowRecord flow, InventoryIndex inventory) {
         FlowSpec spec = flow.getSpec();
-        List<Path> paths = new ArrayList<>(flow.getPathsCount());
-        for (PathRecord path : flow.getPathsList()) {
-            paths.add(Path.create(
-                    inventory,
-                    inventory.getEndpointDomainId(spec.getSource()),
-                    paths.size(),
-                    path.getRoute().getLinksList(),
-                    path.getLatencyUs()));
-        }
         RefusalReason reason = findReason(flow);
         FlowHealth health = FlowHealths.computeHealth(flow);
         Measurement measurement = flow.getMeasurement();
@@ -89,7 +91,7 @@ record FlowView(
                 hasLatency ? measurement.getLatencyErrorUs() : null,
                 listSharedSrlgs(flow, inventory),
                 listConfirmingChildren(flow, inventory),
-                paths,
+                Path.listPaths(spec, flow.getPathsList(), inventory),
                 flow.getChangedAtMs());
     }
 

@@ -5,7 +5,9 @@ import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.ChangeSender;
 import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.protocol.DomainPath;
+import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.LegDescription;
 import io.bulkhead.protocol.LegIds;
@@ -54,9 +56,15 @@ public final class TraceResource {
         String id = request.getPathId("id");
         return sender.queueQuery(request, OperationQuery.newBuilder().setProbeFlow(id))
                 .map(OperationReply::getProbes)
-                .compose(probes -> collectResults(probes.getPathsCount(), index -> tracePath(probes, index))
+                .compose(probes -> collectResults(
+                                probes.getPathsCount(), index -> tracePath(probes, index, isDuplicated(id)))
                         .map(paths -> new Trace(id, paths, listSharedSrlgs(probes, paths))))
                 .compose(trace -> request.sendJson(200, trace));
+    }
+
+    private boolean isDuplicated(String flowId) {
+        FlowRecord flow = parent.getMirror().findFlow(flowId);
+        return flow != null && FlowSpecs.isDuplicated(flow.getSpec());
     }
 
     /** Includes those inside one domain, which the parent does not know. */
@@ -78,7 +86,7 @@ public final class TraceResource {
         return srlgs;
     }
 
-    private Future<TracedPath> tracePath(ProbeResults probes, int pathIndex) {
+    private Future<TracedPath> tracePath(ProbeResults probes, int pathIndex, boolean isDuplicated) {
         ProbedPath probed = probes.getPaths(pathIndex);
         DomainPath path = probed.getDomainPath();
         return collectResults(
@@ -87,7 +95,7 @@ public final class TraceResource {
                                 path.getLegs(index).getDomain(),
                                 path.getLegs(index).getLegId()))
                 .map(legs -> new TracedPath(
-                        FlowView.Path.getRole(pathIndex),
+                        FlowView.Path.getRole(pathIndex, isDuplicated),
                         probed.getResult(),
                         probed.getPath().getLatencyUs(),
                         path.getLinksList(),

@@ -13,11 +13,9 @@ import io.bulkhead.protocol.CutAssessment;
 import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.OperationQuery;
-import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Placement;
 import io.bulkhead.protocol.Risk;
 import io.vertx.core.Future;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -65,15 +63,7 @@ public final class WhatIfResource {
                     placement.getRefusal().getReason(),
                     placement.getRefusal().getDetail());
         }
-        List<FlowView.Path> paths = new ArrayList<>();
-        for (PathRecord path : placement.getPathsList()) {
-            paths.add(FlowView.Path.create(
-                    parent.getInventory(),
-                    parent.getInventory().getEndpointDomainId(spec.getSource()),
-                    paths.size(),
-                    path.getRoute().getLinksList(),
-                    path.getLatencyUs()));
-        }
+        List<FlowView.Path> paths = FlowView.Path.listPaths(spec, placement.getPathsList(), parent.getInventory());
         return new PlacementView(true, paths, null, null);
     }
 

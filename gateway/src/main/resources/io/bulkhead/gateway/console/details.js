@@ -72,6 +72,7 @@ async function describeFlow(id, topology, createFormButton) {
     ["Rules", `${formatCount(spec.bandwidth_kbps)} kbit/s within ${formatLatency(spec.max_latency_us)}`],
     ["Priority", `${spec.priority} (up to ${formatCount(flow.max_queue_delay_ms)} ms in queues)`],
     ["Diversity", spec.diversity.join(", ")],
+    ["Protection", spec.protection ?? ""],
     ["Pinned", spec.pinned ? "yes" : ""],
     ["Excludes", spec.exclude_domains.join(", ")],
     ["Diversity group", spec.diversity_group ?? ""],

@@ -37,6 +37,7 @@ export const FORMS = {
       { name: "max_latency_us", label: "Max latency (µs)", type: "number", min: 1, required: true, parse: Number },
       { name: "priority", label: "Priority", type: "number", min: 0, max: 7, value: 0, parse: Number },
       { name: "diversity", label: "Diversity", placeholder: "link, node, srlg, domain", parse: splitList },
+      { name: "protection", label: "Protection", options: ["restoration", "one_plus_one"] },
       { name: "exclude_domains", label: "Excluded domains", parse: splitList },
       { name: "diversity_group", label: "Diversity group" },
       { name: "bidirectional", label: "Bidirectional", type: "checkbox" },

@@ -6,6 +6,7 @@ import static io.bulkhead.simulator.check.Violation.Invariant.WHOLE_PATH;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Packet;
@@ -70,6 +71,14 @@ final class FlowMonitor {
 
     List<Walk> getWalks() {
         return Stream.of(active, standby).filter(Objects::nonNull).toList();
+    }
+
+    /** Returns the paths that carry the flow's packets. */
+    List<Walk> listActiveWalks() {
+        if (active == null) {
+            return List.of();
+        }
+        return standby != null && standby.isDuplicate() ? List.of(active, standby) : List.of(active);
     }
 
     boolean dependsOn(SwitchNode node) {
@@ -172,6 +181,9 @@ final class FlowMonitor {
             throw createViolation(
                     FAIL_STATIC, node + " shut the working active " + active + " with no current failure");
         }
+        if (standby != null && standby.isDuplicate()) {
+            checkDuplicate(standby, newActive, newStandby, node);
+        }
         if (active != null && newActive == null && !isExcused(active)) {
             throw createViolation(FAIL_STATIC, "the healthy active " + active + " was removed");
         }
@@ -181,6 +193,25 @@ final class FlowMonitor {
                     fabric.hasCompromisedDomain() ? CONTAINMENT : FAIL_STATIC,
                     "with no request or failure, %s and %s became %s and %s"
                             .formatted(active, standby, newActive, newStandby));
+        }
+    }
+
+    /** The second copy is as safe from the controllers as the first. */
+    private void checkDuplicate(Walk duplicate, @Nullable Walk newActive, @Nullable Walk newStandby, SwitchNode node) {
+        if (duplicate.isOpen()
+                && newStandby != null
+                && hasVersion(newStandby, duplicate)
+                && !newStandby.isOpen()
+                && !isUnprotected(duplicate)
+                && !getVersion(duplicate).mayBeShutBy(node.getDomain())) {
+            throw createViolation(FAIL_STATIC, node + " shut the working " + duplicate + " with no current failure");
+        }
+        if (newStandby != null
+                && !newStandby.isDuplicate()
+                && !hasVersion(newActive, newStandby)
+                && !history.hasSpecSince(
+                        getVersion(duplicate).oldestRequestIndex, spec -> !FlowSpecs.isDuplicated(spec))) {
+            throw createViolation(FAIL_STATIC, "the second path " + newStandby + " carries no copy");
         }
     }
 
@@ -228,14 +259,17 @@ final class FlowMonitor {
     }
 
     void sendPacket() {
-        Walk expected = active;
-        if (expected == null || scheduler.getNowNs() < nextPacketNs) {
+        List<Walk> walks = listActiveWalks();
+        if (walks.isEmpty() || scheduler.getNowNs() < nextPacketNs) {
             return;
         }
         nextPacketNs = scheduler.getNowNs() + MIN_PACKET_INTERVAL_NS;
-        fabric.sendPacket(key, (wires, outcome) -> {
+        fabric.sendPacket(key, (version, wires, outcome) -> {
+            Walk expected = walks.get(walks.size() == 2 && walks.get(1).version() == version ? 1 : 0);
             boolean isDelivered = outcome.equals(Packet.DELIVERED);
-            wasLastPacketDelivered = isDelivered;
+            if (!expected.isDuplicate()) {
+                wasLastPacketDelivered = isDelivered;
+            }
             Walk reference = getVersion(expected).reference;
             if (isDelivered && (wires.equals(reference.wires()) || !reference.isComplete())) {
                 deliveredCount++;

@@ -12,6 +12,7 @@ import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Network;
@@ -267,6 +268,7 @@ public final class QuiescenceChecker {
                 && isCompliant(rules, active)
                 && (rules.needsStandby()
                         ? standby != null
+                                && standby.isDuplicate() == FlowSpecs.isDuplicated(spec)
                                 && isCompliant(rules, standby)
                                 && rules.areDiverse(active.wires(), standby.wires())
                         : standby == null || standby.wires().isEmpty());

@@ -244,12 +244,16 @@ public final class Fabric {
         return TableWalker.walk(getSwitch(source.switchId()), source, destination, frame, followsStandby);
     }
 
-    /** Sends a real packet. {@code listener} gets the links that it entered, and its outcome. */
+    /** Sends a real packet. {@code listener} gets the links that each copy entered, and its outcome. */
     public void sendPacket(FlowKey flow, BiConsumer<List<Wire>, String> listener) {
+        sendPacket(flow, (version, wires, outcome) -> listener.accept(wires, outcome));
+    }
+
+    public void sendPacket(FlowKey flow, Packet.Listener listener) {
         Endpoint source = network.getEndpoint(flow.source());
         Endpoint destination = network.getEndpoint(flow.destination());
         Frame frame = createFrame(flow, source, destination);
-        receiveFrame(getSwitch(source.switchId()), source.port(), frame, new Packet(destination, listener));
+        receiveFrame(getSwitch(source.switchId()), source.port(), frame, new Packet(destination, 0, listener));
     }
 
     private static Frame createFrame(FlowKey flow, Endpoint source, Endpoint destination) {
@@ -320,7 +324,7 @@ public final class Fabric {
         @Override
         public void transmit(Port port, Frame frame, long nowNs) {
             Wire wire = node.wires.get(node.getSwappedPort(port.getNumber()));
-            Packet packet = currentPacket;
+            Packet packet = currentPacket == null ? null : currentPacket.getCopy(frame);
             if (wire == null) {
                 if (packet != null) {
                     boolean isDelivered = packet.destination.equals(node.endpoints.get(port.getNumber()));

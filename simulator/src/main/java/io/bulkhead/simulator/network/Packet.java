@@ -1,24 +1,37 @@
 package io.bulkhead.simulator.network;
 
 import io.bulkhead.model.network.Endpoint;
+import io.bulkhead.softswitch.pipeline.Frame;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /** The record of a data packet in flight. */
 public final class Packet {
     public static final String DELIVERED = "DELIVERED";
 
+    /** Observes the end of each copy of a packet. */
+    public interface Listener {
+        /** {@code version} is 0 unless the ingress switch has given the copy a tunnel ID. */
+        void onOutcome(long version, List<Wire> wires, String outcome);
+    }
+
     final Endpoint destination;
     final List<Wire> wires = new ArrayList<>();
-    private final BiConsumer<List<Wire>, String> listener;
+    private final long version;
+    private final Listener listener;
 
-    Packet(Endpoint destination, BiConsumer<List<Wire>, String> listener) {
+    Packet(Endpoint destination, long version, Listener listener) {
         this.destination = destination;
+        this.version = version;
         this.listener = listener;
     }
 
+    /** Returns the record of {@code frame}, which a switch has output for this packet. */
+    Packet getCopy(Frame frame) {
+        return frame.getTunnelId() == 0 ? this : new Packet(destination, frame.getTunnelId(), listener);
+    }
+
     void finish(String outcome) {
-        listener.accept(wires, outcome);
+        listener.onOutcome(version, wires, outcome);
     }
 }

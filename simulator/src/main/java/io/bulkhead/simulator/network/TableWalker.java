@@ -16,10 +16,12 @@ final class TableWalker implements Pipeline.Context {
     /** The parent keeps an unused hop for a while at a rate below this. It is the metered rate of a 10 kbit/s flow. */
     private static final long MIN_FLOW_RATE_KBPS = 8;
 
+    /** A frame that a switch has output. */
+    private record Copy(Frame frame, int port) {}
+
     private final boolean followsStandby;
-    private long version;
-    private @Nullable Frame outputFrame;
-    private int outputPort;
+    private final List<Copy> copies = new ArrayList<>();
+    private long cookie;
     private boolean isThrottled;
     private int loadedWireCount;
 
@@ -27,37 +29,47 @@ final class TableWalker implements Pipeline.Context {
         this.followsStandby = followsStandby;
     }
 
-    /** Returns null if the ingress switch has no such entry. */
+    /** Returns null if the ingress switch has no such path. A second copy counts as the standby. */
     static @Nullable Walk walk(
             SwitchNode ingress, Endpoint source, Endpoint destination, Frame frame, boolean standby) {
-        TableWalker walker = new TableWalker(standby);
+        TableWalker walker = new TableWalker(false);
+        Copy first = walker.forwardFrame(ingress, source.port(), standby ? frame.copy() : frame);
+        if (standby && walker.copies.size() > 1) {
+            return walker.followCopy(ingress, destination, walker.copies.get(1), true);
+        }
+        if (standby) {
+            walker = new TableWalker(true);
+            first = walker.forwardFrame(ingress, source.port(), frame);
+        }
+        return walker.cookie == 0 ? null : walker.followCopy(ingress, destination, first, false);
+    }
+
+    private Walk followCopy(SwitchNode ingress, Endpoint destination, @Nullable Copy first, boolean isDuplicate) {
+        long version = first == null || first.frame.getTunnelId() == 0 ? cookie : first.frame.getTunnelId();
         List<Wire> wires = new ArrayList<>();
         SwitchNode node = ingress;
-        Frame output = walker.forwardFrame(node, source.port(), frame);
-        if (walker.version == 0) {
-            return null;
-        }
+        Copy output = first;
         while (output != null) {
-            Wire wire = node.wires.get(walker.outputPort);
+            Wire wire = node.wires.get(output.port);
             if (wire == null) {
-                boolean isDelivered = destination.equals(node.endpoints.get(walker.outputPort))
-                        && output.getEthType() == Frame.ETH_TYPE_IPV4;
-                return new Walk(
-                        walker.version, ingress, wires, isDelivered, walker.loadedWireCount, walker.isThrottled);
+                boolean isDelivered = destination.equals(node.endpoints.get(output.port))
+                        && output.frame.getEthType() == Frame.ETH_TYPE_IPV4;
+                return new Walk(version, isDuplicate, ingress, wires, isDelivered, loadedWireCount, isThrottled);
             }
             boolean isLoop = wires.contains(wire);
             wires.add(wire);
-            walker.loadedWireCount += walker.isThrottled ? 0 : 1;
+            loadedWireCount += isThrottled ? 0 : 1;
             node = wire.to();
-            output = isLoop ? null : walker.forwardFrame(node, wire.toPort(), output);
+            output = isLoop ? null : forwardFrame(node, wire.toPort(), output.frame);
         }
-        return new Walk(walker.version, ingress, wires, false, walker.loadedWireCount, walker.isThrottled);
+        return new Walk(version, isDuplicate, ingress, wires, false, loadedWireCount, isThrottled);
     }
 
-    private @Nullable Frame forwardFrame(SwitchNode node, int inPort, Frame frame) {
-        outputFrame = null;
+    /** Returns the first of the {@link #copies}. */
+    private @Nullable Copy forwardFrame(SwitchNode node, int inPort, Frame frame) {
+        copies.clear();
         new Pipeline(node.core.getTables(), this).forwardFrame(frame, inPort, 0);
-        return outputFrame;
+        return copies.isEmpty() ? null : copies.get(0);
     }
 
     @Override
@@ -66,7 +78,7 @@ final class TableWalker implements Pipeline.Context {
         // Only ingress entries have a cookie.
         if (entry != null && entry.getCookie() != 0) {
             entry = followsStandby ? table.findBest(key, entry) : entry;
-            version = entry == null ? 0 : entry.getCookie();
+            cookie = entry == null ? 0 : entry.getCookie();
         }
         return entry;
     }
@@ -79,8 +91,7 @@ final class TableWalker implements Pipeline.Context {
 
     @Override
     public void output(Frame frame, int port, long nowNs) {
-        outputFrame = frame;
-        outputPort = port;
+        copies.add(new Copy(frame, port));
     }
 
     @Override

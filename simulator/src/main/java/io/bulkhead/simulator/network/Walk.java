@@ -6,13 +6,15 @@ import java.util.stream.Stream;
 /**
  * Where the tables send a packet, whether or not the links are up.
  *
- * @param version the cookie of the ingress entry
+ * @param version the cookie of the ingress entry, or the tunnel ID that it gives this copy
+ * @param isDuplicate whether it is its flow's second path, and carries every packet too
  * @param isComplete whether it ends, without labels, at the destination's access port
  * @param loadedWireCount the number of wires before the first meter that admits next to nothing
  * @param isThrottled whether it has such a meter, in its last switch too
  */
 public record Walk(
         long version,
+        boolean isDuplicate,
         SwitchNode ingress,
         List<Wire> wires,
         boolean isComplete,

@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.access;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.protocol.FlowHistory;
 import io.bulkhead.protocol.FlowHistoryChanges;
 import io.bulkhead.protocol.FlowHistoryChanges.Change;
@@ -153,7 +154,8 @@ final class FlowHistories {
                 .setChangedAtMs(flow.getChangedAtMs())
                 .setRevision(flow.getRevision())
                 .setState(flow.getState())
-                .setCause(flow.getCause());
+                .setCause(flow.getCause())
+                .setIsDuplicated(FlowSpecs.isDuplicated(flow.getSpec()));
         if (flow.hasRefusal()) {
             entry.setRefusal(flow.getRefusal());
         }

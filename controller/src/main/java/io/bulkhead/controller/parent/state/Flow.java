@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.state;
 
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.protocol.ChangeCause;
@@ -32,6 +33,7 @@ public final class Flow {
     private FlowSpec spec;
     private int priority;
     private boolean isDiverse;
+    private boolean isDuplicated;
     private boolean isBidirectional;
     long revision;
     boolean isDeleteRequested;
@@ -113,6 +115,7 @@ public final class Flow {
         // These copies spare cache misses.
         priority = spec.getPriority();
         isDiverse = spec.getDiversityCount() > 0;
+        isDuplicated = FlowSpecs.isDuplicated(spec);
         isBidirectional = spec.getBidirectional();
     }
 
@@ -156,6 +159,11 @@ public final class Flow {
     /** Returns the {@link PathState#LIVE} paths, the active one first. */
     public List<Path> getPaths() {
         return livePaths;
+    }
+
+    /** Returns those of {@link #getPaths} that carry packets. */
+    public List<Path> listActivePaths() {
+        return livePaths.size() < 2 || isDuplicated ? livePaths : List.of(livePaths.get(0));
     }
 
     /** Returns a copy of the paths that hold capacity, in any state. */

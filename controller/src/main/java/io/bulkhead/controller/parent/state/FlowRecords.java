@@ -51,20 +51,22 @@ public final class FlowRecords {
     /** Returns the higher loss and the higher latency of the active paths of the flow's directions. */
     public static Measurement computeMeasurement(Flow flow) {
         Measurement forward = getActiveMeasurement(flow);
-        if (flow.reverse == null) {
-            return forward;
-        }
-        Measurement reverse = getActiveMeasurement(flow.reverse);
-        return (reverse.getLatencyUs() > forward.getLatencyUs() ? reverse : forward)
+        return flow.reverse == null ? forward : selectHigher(forward, getActiveMeasurement(flow.reverse));
+    }
+
+    private static Measurement selectHigher(Measurement first, Measurement second) {
+        return (second.getLatencyUs() > first.getLatencyUs() ? second : first)
                 .toBuilder()
-                        .setLossPpm(Math.max(forward.getLossPpm(), reverse.getLossPpm()))
+                        .setLossPpm(Math.max(first.getLossPpm(), second.getLossPpm()))
                         .build();
     }
 
     private static Measurement getActiveMeasurement(Flow direction) {
-        return direction.livePaths.isEmpty()
+        List<Path> paths = direction.listActivePaths();
+        Measurement first = paths.isEmpty()
                 ? Measurement.getDefaultInstance()
-                : direction.livePaths.get(0).getMeasurement();
+                : paths.get(0).getMeasurement();
+        return paths.size() < 2 ? first : selectHigher(first, paths.get(1).getMeasurement());
     }
 
     private static FlowRecord.Builder toDirectionRecord(Flow direction) {

@@ -62,7 +62,7 @@ public final class HealthTracker {
             routeFindings.setMeasurement(route, measurement, isUnobserved);
             for (Path path : route.paths) {
                 outdatedFlows.add(path.flow);
-                if (isMeasurementChanged && path.direction.getPaths().indexOf(path) == 0) {
+                if (isMeasurementChanged && path.direction.listActivePaths().contains(path)) {
                     context.log.publishDetail(path.flow);
                 }
             }
@@ -145,7 +145,18 @@ public final class HealthTracker {
 
     /** Returns what keeps the active path from being `ok`, and is no reason to move it. */
     private @Nullable FlowHealth findDoubt(Flow direction) {
-        Path active = direction.getPaths().get(0);
+        List<Path> paths = direction.listActivePaths();
+        return paths.size() == 1
+                ? findDoubt(direction, paths.get(0))
+                : DuplicateHealth.combinePaths(findCopyHealth(paths.get(0)), findCopyHealth(paths.get(1)));
+    }
+
+    private @Nullable FlowHealth findCopyHealth(Path path) {
+        Impairment impairment = path.findImpairment();
+        return selectWorse(impairment == null ? null : impairment.health(), findDoubt(path.direction, path));
+    }
+
+    private @Nullable FlowHealth findDoubt(Flow direction, Path active) {
         Route route = active.route;
         FlowHealth health =
                 selectWorse(active.getDoubt(), route != null && route.isUnobserved() ? PATH_UNVERIFIED : null);
@@ -185,7 +196,8 @@ public final class HealthTracker {
                 (isUnknown && mayHaveEntries(direction)) || task.isIngressUnread || task.unsurveyedChild != null
                         ? explainUnknown(direction)
                         : task.sourceHealth);
-        List<Path> paths = direction.getPaths();
+        // The impairments of two active paths are combined with their doubts.
+        List<Path> paths = direction.listActivePaths().size() == 2 ? List.of() : direction.getPaths();
         for (int index = 0; index < paths.size(); index++) {
             Impairment impairment = paths.get(index).findImpairment();
             if (impairment != null) {
@@ -208,7 +220,7 @@ public final class HealthTracker {
         return direction.getEpoch() > 0 || context.parent.flows().hasPendingDeleteWithMatch(direction);
     }
 
-    private static @Nullable FlowHealth selectWorse(@Nullable FlowHealth first, @Nullable FlowHealth second) {
+    static @Nullable FlowHealth selectWorse(@Nullable FlowHealth first, @Nullable FlowHealth second) {
         int difference = getSeverity(second) - getSeverity(first);
         // A host's excess must not hide a fault of the network.
         boolean yieldsTie = first != null && first.getCause() == FlowHealth.Cause.METER_EXCEEDED;
