@@ -25,6 +25,13 @@ final class TrafficMixin {
             description = "The fraction of all flows that end on one switch, such as 0.33 (default: 0).")
     private double skew;
 
+    @Option(
+            names = "--feature-share",
+            paramLabel = "FRACTION",
+            description =
+                    "The fraction of all flows that use a substation's features, such as 1+1 protection (default: 0).")
+    private double featureShare;
+
     @Option(names = "--seed", paramLabel = "N", description = "The same seed gives the same workload (default: 1).")
     private long seed = 1;
 
@@ -37,6 +44,6 @@ final class TrafficMixin {
         int changes = changesPerMinute == null
                 ? Math.max(MIN_CHANGES_PER_MINUTE, flows / FLOWS_PER_CHANGE)
                 : changesPerMinute;
-        return new TrafficOptions(flows, changes, skew);
+        return new TrafficOptions(flows, changes, skew, featureShare);
     }
 }

@@ -65,6 +65,9 @@ public final class EvidenceWriter implements Closeable {
         }
         json.writeObjectFieldStart(name);
         json.writeStringField("path_id", path.pathId());
+        if (path.isDuplicate()) {
+            json.writeBooleanField("duplicate", true);
+        }
         writeLinks(path.links());
         json.writeBooleanField("complete", path.isComplete());
         json.writeEndObject();

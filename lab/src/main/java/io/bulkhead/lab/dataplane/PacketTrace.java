@@ -14,7 +14,8 @@ record PacketTrace(IntArrayList words) {
     private static final int DESTINATION = 3;
     private static final int SENT_NS = 4;
     private static final int COOKIE = 6;
-    private static final int FIRST_LINK = 8;
+    private static final int IS_FURTHER_COPY = 8;
+    private static final int FIRST_LINK = 9;
     private static final int INITIAL_CAPACITY = FIRST_LINK + 16;
 
     /** Bounds the trace of a packet in a forwarding loop. */
@@ -37,11 +38,18 @@ record PacketTrace(IntArrayList words) {
         return words == null ? null : new PacketTrace(words);
     }
 
-    /** Keeps the cookie of the ingress entry. Call it whenever a switch has finished with {@code frame}. */
+    /** Keeps the cookie of the ingress entry, or the tunnel ID that it gave this copy. Call it whenever a switch has finished with {@code frame}. */
     void recordCookie(Frame frame) {
         if (words.size() == FIRST_LINK) {
-            setLong(COOKIE, frame.getCookie());
+            long version = frame.getTunnelId() == 0 ? frame.getCookie() : frame.getTunnelId();
+            setLong(COOKIE, version);
+            words.set(IS_FURTHER_COPY, version == frame.getCookie() ? 0 : 1);
         }
+    }
+
+    /** Returns whether the ingress entry has sent another copy before this one. */
+    boolean isFurtherCopy() {
+        return words.getInt(IS_FURTHER_COPY) != 0;
     }
 
     void addLink(int linkIndex) {

@@ -6,7 +6,7 @@ import io.bulkhead.model.network.Network;
 import io.bulkhead.softswitch.link.FabricObserver;
 import io.bulkhead.softswitch.pipeline.DropReason;
 import io.bulkhead.softswitch.pipeline.Frame;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Records one partition's table changes, and the outcome of each packet that ends there. {@link Recordings} reads them. */
@@ -14,7 +14,7 @@ final class Recorder implements FabricObserver {
     private final Network network;
     private final RecordFile tableChanges;
     private final RecordFile packetRuns;
-    private final Int2ObjectOpenHashMap<PacketRun> openRunsByFlow = new Int2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<PacketRun> openRuns = new Long2ObjectOpenHashMap<>();
     private long finishedPacketCount;
 
     Recorder(Network network, StateDirectory directory, int partition) {
@@ -28,8 +28,8 @@ final class Recorder implements FabricObserver {
     }
 
     CompletableFuture<Void> flush() {
-        openRunsByFlow.values().forEach(run -> run.writeTo(packetRuns.startRecord()));
-        openRunsByFlow.clear();
+        openRuns.values().forEach(run -> run.writeTo(packetRuns.startRecord()));
+        openRuns.clear();
         return CompletableFuture.allOf(tableChanges.flush(), packetRuns.flush());
     }
 
@@ -76,14 +76,16 @@ final class Recorder implements FabricObserver {
     }
 
     private void finishPacket(Frame frame, PacketTrace trace, Outcome outcome) {
-        finishedPacketCount++;
         trace.recordCookie(frame);
-        PacketRun run = openRunsByFlow.get(trace.getFlowIndex());
+        finishedPacketCount += trace.isFurtherCopy() ? 0 : 1;
+        // A negative key keeps the runs of a further copy apart.
+        long key = trace.isFurtherCopy() ? -trace.getCookie() : trace.getFlowIndex();
+        PacketRun run = openRuns.get(key);
         if (run == null || !run.tryAppend(trace, outcome)) {
             if (run != null) {
                 run.writeTo(packetRuns.startRecord());
             }
-            openRunsByFlow.put(trace.getFlowIndex(), new PacketRun(trace, outcome));
+            openRuns.put(key, new PacketRun(trace, outcome));
         }
     }
 

@@ -148,7 +148,11 @@ public final class EvidenceFiles {
             return null;
         }
         JsonFields fields = new JsonFields(line.getNode(name));
-        return new TablePath(fields.getString("path_id"), links.parseLinks(fields), fields.getFlag("complete"));
+        return new TablePath(
+                fields.getString("path_id"),
+                links.parseLinks(fields),
+                fields.getFlag("complete"),
+                fields.getFlag("duplicate"));
     }
 
     private static PacketRecord parsePackets(JsonFields fields, LinkLists links) {

@@ -62,7 +62,10 @@ public final class WorkloadGenerator {
         List<BitSet> longHauls = selectLongHauls(new Areas(bare, areaCount), Placement.fitFlows(bare, drawnFlows));
         BitSet longHaul = longHauls.get(0);
         FlatNetwork network = new FlatNetwork(addLongHauls(bare.getNetwork(), longHauls));
-        List<Placement> placements = Placement.fitFlows(network, drawnFlows);
+        FeatureGenerator features = new FeatureGenerator(traffic.featureShare(), seed);
+        List<Placement> placements = Placement.fitFlows(network, drawnFlows).stream()
+                .map(placement -> new Placement(features.addFeatures(placement.flow()), placement.paths()))
+                .toList();
         Network sized = assignCapacities(network, placements, longHauls);
 
         List<Placement> initial = placements.subList(0, traffic.flowCount());

@@ -1,5 +1,6 @@
 package io.bulkhead.lab.judge;
 
+import com.google.common.primitives.Ints;
 import io.bulkhead.lab.flat.FlatNetwork;
 import io.bulkhead.lab.judge.FlowHistory.Revision;
 import io.bulkhead.lab.workload.Action;
@@ -69,8 +70,10 @@ final class CapacityCheck {
         int[] previousArcs = NO_ARCS;
         long previousKbps = 0;
         for (long timeUs : timesUs.build().sorted().toArray()) {
-            TracedPath active = flow.getTableAt(timeUs).active();
-            int[] arcs = active == null ? NO_ARCS : getLoadedArcs(active, timeUs);
+            int[] arcs = NO_ARCS;
+            for (TracedPath active : flow.getTableAt(timeUs).listActivePaths()) {
+                arcs = Ints.concat(arcs, getLoadedArcs(active, timeUs));
+            }
             long bandwidthKbps = arcs.length == 0 ? 0 : getLeastBandwidthKbps(flow, timeUs);
             if (bandwidthKbps != previousKbps || !Arrays.equals(arcs, previousArcs)) {
                 changes.add(new LoadChange(timeUs, previousArcs, -previousKbps));

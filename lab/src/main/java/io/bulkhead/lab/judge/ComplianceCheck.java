@@ -5,6 +5,7 @@ import static io.bulkhead.lab.judge.Tolerances.NEVER;
 
 import io.bulkhead.lab.flat.FlatNetwork;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Optional;
@@ -48,6 +49,11 @@ final class ComplianceCheck {
         }
         if (standby == null) {
             return createDefect(Violation.PATH_MISSING, "no standby path");
+        }
+        if (standby.isDuplicate() != FlowSpecs.isDuplicated(flow)) {
+            return createDefect(
+                    Violation.WRONG_PROTECTION,
+                    "path " + standby.id() + (standby.isDuplicate() ? " carries copies" : " carries no copies"));
         }
         return findPathDefect(flow, standby, timeUs).or(() -> findSharedRisk(flow, active, standby));
     }

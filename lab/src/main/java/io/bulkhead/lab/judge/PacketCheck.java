@@ -34,11 +34,40 @@ final class PacketCheck {
                     .distinct()
                     .forEach(timeUs -> checkPacket(flow, packets, timeUs));
         }
+        flow.getTables().forEach(table -> checkCopies(flow, table));
         if (flow.getPackets().isEmpty()
                 && flow.hasStateAt(run.getSettledUs(), FlowState.INSTALLED)
                 && flow.hasStateAt(NEVER, FlowState.INSTALLED)) {
             violations.add(Violation.TOO_FEW_PACKETS, flow, run.endUs(), "installed, but sent no packet");
         }
+    }
+
+    /** While the tables have two active paths, a packet that is recorded on one must be recorded on the other too. */
+    private void checkCopies(FlowHistory flow, TableState table) {
+        List<TracedPath> paths = table.listActivePaths();
+        // The second copy of a run's last packet may still be in flight.
+        long toUs = Math.min(table.endUs(), run.getSettledUs()) - CLOCK_SLACK_US;
+        for (int index = 0; paths.size() == 2 && index < 2; index++) {
+            String otherId = paths.get(1 - index).id();
+            for (PacketRecord packets : flow.getPackets()) {
+                // The meter, and a switch that is down, drop a packet before it is copied.
+                if (paths.get(index).id().equals(packets.pathId())
+                        && !packets.links().isEmpty()) {
+                    LongStream.of(packets.firstSentUs(), packets.lastSentUs())
+                            .filter(timeUs -> timeUs > table.startUs() + CLOCK_SLACK_US && timeUs < toUs)
+                            .filter(timeUs -> !hasPacket(flow, otherId, timeUs))
+                            .distinct()
+                            .forEach(timeUs -> violations.add(Violation.COPY_MISSING, flow, timeUs, "path " + otherId));
+                }
+            }
+        }
+    }
+
+    private static boolean hasPacket(FlowHistory flow, String pathId, long sentUs) {
+        return flow.getPackets().stream()
+                .anyMatch(packets -> pathId.equals(packets.pathId())
+                        && packets.firstSentUs() <= sentUs
+                        && sentUs <= packets.lastSentUs());
     }
 
     /** Without enough packets, the absence of losses would mean nothing. */
@@ -95,8 +124,8 @@ final class PacketCheck {
         boolean wasActive = false;
         boolean linksMatch = false;
         for (TableState table : flow.getTables()) {
-            TracedPath path = table.active();
-            if (path != null && path.id().equals(pathId)) {
+            TracedPath path = table.findActivePath(pathId);
+            if (path != null) {
                 wasActive |= table.overlaps(timeUs - CLOCK_SLACK_US, timeUs + CLOCK_SLACK_US);
                 linksMatch |= packet.outcome() == Outcome.DELIVERED
                         ? path.isComplete() && path.links().equals(packet.links())
@@ -152,8 +181,9 @@ final class PacketCheck {
                 break;
             } else if (pathId == null) {
                 found = previous != null && path == null ? previous : found;
-            } else if (path != null && path.id().equals(pathId) && (found == null || path.isComplete())) {
-                found = path;
+            } else {
+                TracedPath own = table.findActivePath(pathId);
+                found = own != null && (found == null || own.isComplete()) ? own : found;
             }
             previous = path;
         }

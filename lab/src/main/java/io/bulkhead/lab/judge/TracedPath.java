@@ -12,7 +12,14 @@ import java.util.stream.IntStream;
  * @param isContiguous whether the links form a walk from the flow's source and, if complete, to its destination
  */
 @SuppressWarnings("ArrayRecordComponent") // Paths are compared by their links, never as records.
-record TracedPath(String id, List<String> links, int source, int[] arcs, boolean isComplete, boolean isContiguous) {
+record TracedPath(
+        String id,
+        List<String> links,
+        int source,
+        int[] arcs,
+        boolean isComplete,
+        boolean isDuplicate,
+        boolean isContiguous) {
     /** Traces {@code path} for the first of {@code revisions}, which is not empty, whose endpoints it fits. */
     static TracedPath trace(FlatNetwork network, TablePath path, List<FlowSpec> revisions) {
         TracedPath traced = trace(network, path, revisions.get(0));
@@ -34,7 +41,8 @@ record TracedPath(String id, List<String> links, int source, int[] arcs, boolean
             current = network.getHead(arcs[i]);
         }
         isContiguous &= !path.isComplete() || current == network.getEndpointSwitch(flow.getDestination());
-        return new TracedPath(path.pathId(), path.links(), source, arcs, path.isComplete(), isContiguous);
+        return new TracedPath(
+                path.pathId(), path.links(), source, arcs, path.isComplete(), path.isDuplicate(), isContiguous);
     }
 
     int getLastSwitch(FlatNetwork network) {

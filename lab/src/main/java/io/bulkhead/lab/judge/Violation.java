@@ -22,6 +22,7 @@ public enum Violation {
     LATENCY_EXCEEDED,
     EXCLUDED_DOMAIN,
     PATHS_NOT_DIVERSE,
+    WRONG_PROTECTION,
     DIRECTIONS_DIFFER,
     GROUP_NOT_DIVERSE,
     // Capacity
@@ -39,6 +40,7 @@ public enum Violation {
     PACKET_PATH_NOT_ACTIVE,
     PACKET_CROSSED_FAILED_LINK,
     UNEXPLAINED_LOSS,
+    COPY_MISSING,
     TOO_FEW_PACKETS,
     // Containment
     BYSTANDER_PATH_CHANGED,

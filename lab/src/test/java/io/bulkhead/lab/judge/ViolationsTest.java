@@ -202,6 +202,9 @@ class ViolationsTest {
             case EXCLUDED_DOMAIN -> run.install(createFlow("g").addExcludeDomains("b"), VIA_B, null);
             case PATHS_NOT_DIVERSE ->
                 run.install(createFlow("g").setBandwidthKbps(1).addDiversity(Diversity.SRLG), VIA_A, VIA_B);
+            case WRONG_PROTECTION -> run.install(ProtectedFlowsTest.createProtectedFlow("g"), VIA_B, VIA_C);
+            case COPY_MISSING ->
+                run.install(ProtectedFlowsTest.createProtectedFlow("g"), VIA_C, ProtectedFlowsTest.COPY_VIA_B);
             case ACTIVE_OVERLOAD ->
                 run.install(createFlow("g"), VIA_B, null)
                         .cut(5000, "bt")

@@ -1,5 +1,6 @@
 package io.bulkhead.lab.dataplane.ovs;
 
+import com.google.common.collect.Iterables;
 import io.bulkhead.lab.dataplane.EvidenceWriter;
 import io.bulkhead.lab.dataplane.FlowRegistry;
 import io.bulkhead.lab.dataplane.LabClock;
@@ -36,6 +37,8 @@ final class PacketEvidence {
 
     private record Fate(@Nullable String pathId, List<String> links, Outcome outcome) {}
 
+    private record RunKey(String flowId, int copyIndex) {}
+
     private final Wiring wiring;
     private final LinkOutages outages;
     private final List<SentPacket> packets;
@@ -62,40 +65,106 @@ final class PacketEvidence {
     }
 
     void writePackets(FlowRegistry flows, long timeZeroNs, EvidenceWriter writer) throws IOException {
-        Map<String, PacketRecord> openRuns = new LinkedHashMap<>();
+        Map<RunKey, PacketRecord> openRuns = new LinkedHashMap<>();
         for (int number = 0; number < packets.size(); number++) {
             SentPacket packet = packets.get(number);
             String flowId = flows.getFlowId(packet.flowIndex());
             long sentUs = LabClock.toEvidenceTimeUs(packet.sentNs(), timeZeroNs);
-            Fate fate = findFate(packet, transmissionsByPacket.get(number), flowId, sentUs);
-            PacketRecord run = openRuns.get(flowId);
-            if (run != null && !fate.equals(new Fate(run.pathId(), run.links(), run.outcome()))) {
-                writer.writePackets(run);
-                run = null;
+            List<Fate> fates = listFates(packet, transmissionsByPacket.get(number), flowId, sentUs);
+            for (int index = 0; index < fates.size(); index++) {
+                extendRun(openRuns, new RunKey(flowId, index), fates.get(index), sentUs, writer);
             }
-            long count = run == null ? 1 : run.count() + 1;
-            long firstSentUs = run == null ? sentUs : run.firstSentUs();
-            openRuns.put(
-                    flowId,
-                    new PacketRecord(flowId, fate.pathId(), count, firstSentUs, sentUs, fate.links(), fate.outcome()));
         }
         for (PacketRecord run : openRuns.values()) {
             writer.writePackets(run);
         }
     }
 
-    private Fate findFate(SentPacket packet, List<Transmission> transmissions, String flowId, long sentUs) {
+    private static void extendRun(
+            Map<RunKey, PacketRecord> openRuns, RunKey key, Fate fate, long sentUs, EvidenceWriter writer)
+            throws IOException {
+        PacketRecord run = openRuns.get(key);
+        if (run != null && !fate.equals(new Fate(run.pathId(), run.links(), run.outcome()))) {
+            writer.writePackets(run);
+            run = null;
+        }
+        long count = run == null ? 1 : run.count() + 1;
+        long firstSentUs = run == null ? sentUs : run.firstSentUs();
+        openRuns.put(
+                key,
+                new PacketRecord(key.flowId, fate.pathId(), count, firstSentUs, sentUs, fate.links(), fate.outcome()));
+    }
+
+    /** Returns the fate of each copy. Copies may meet at a switch, so they are told apart by the paths that fit them best. */
+    private List<Fate> listFates(SentPacket packet, List<Transmission> transmissions, String flowId, long sentUs) {
+        List<PathRecord> history = pathsByFlow.getOrDefault(flowId, List.of());
+        if (history.stream().allMatch(record -> record.listActivePaths().size() < 2)) {
+            return List.of(findFate(packet, transmissions, history, sentUs));
+        }
+        List<String> crossedLinks = transmissions.stream().map(this::getLinkId).toList();
+        long maxCount = history.stream()
+                .filter(record -> record.equals(findTables(history, sentUs, record::equals)))
+                .mapToLong(record -> countCrossedLinks(record, crossedLinks))
+                .max()
+                .orElse(0);
+        PathRecord tables = findTables(history, sentUs, record -> countCrossedLinks(record, crossedLinks) == maxCount);
+        List<Fate> fates = new ArrayList<>();
+        for (TablePath path : tables == null ? List.<TablePath>of() : tables.listActivePaths()) {
+            PathRecord copyTables = new PathRecord(sentUs, flowId, false, path, null);
+            fates.add(findFate(packet, takeCopy(transmissions, path, packet), List.of(copyTables), sentUs));
+        }
+        if (fates.isEmpty() || !transmissions.isEmpty()) {
+            fates.add(findFate(packet, transmissions, history, sentUs));
+        }
+        return fates;
+    }
+
+    private static long countCrossedLinks(PathRecord record, List<String> crossedLinks) {
+        return record.listActivePaths().stream()
+                .flatMap(path -> path.links().stream().takeWhile(crossedLinks::contains))
+                .count();
+    }
+
+    /** Removes and returns the transmissions of the copy that has followed {@code path}. */
+    private List<Transmission> takeCopy(List<Transmission> transmissions, TablePath path, SentPacket packet) {
+        List<Transmission> taken = new ArrayList<>();
+        for (String linkId : path.links()) {
+            if (!moveFirst(transmissions, candidate -> linkId.equals(getLinkId(candidate)), taken)) {
+                return taken;
+            }
+        }
+        moveFirst(
+                transmissions,
+                candidate -> candidate instanceof Delivery delivery
+                        && delivery.endpointIndex() == packet.headers().destination(),
+                taken);
+        return taken;
+    }
+
+    private static boolean moveFirst(
+            List<Transmission> source, Predicate<Transmission> condition, List<Transmission> target) {
+        int index = Iterables.indexOf(source, condition::test);
+        return index >= 0 && target.add(source.remove(index));
+    }
+
+    /** Returns an empty string for a delivery. */
+    private String getLinkId(Transmission transmission) {
+        return transmission instanceof LinkEntry entry
+                ? wiring.getNetwork()
+                        .links()
+                        .get(Wiring.getLinkIndex(entry.linkEnd()))
+                        .id()
+                : "";
+    }
+
+    private Fate findFate(SentPacket packet, List<Transmission> transmissions, List<PathRecord> history, long sentUs) {
         List<String> links = new ArrayList<>();
         Transmission next = takeTransmission(
                 transmissions, wiring.getSwitchOfEndpoint(packet.headers().source()));
         while (next instanceof LinkEntry entry) {
-            links.add(wiring.getNetwork()
-                    .links()
-                    .get(Wiring.getLinkIndex(entry.linkEnd()))
-                    .id());
+            links.add(getLinkId(entry));
             next = takeTransmission(transmissions, wiring.getSwitchOfLinkEnd(Wiring.getOppositeEnd(entry.linkEnd())));
         }
-        List<PathRecord> history = pathsByFlow.getOrDefault(flowId, List.of());
         if (next instanceof Delivery delivery) {
             boolean isDelivered = delivery.isAcceptable()
                     && delivery.endpointIndex() == packet.headers().destination();

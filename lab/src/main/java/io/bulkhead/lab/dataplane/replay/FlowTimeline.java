@@ -101,17 +101,19 @@ final class FlowTimeline {
             Walk active = claim.active;
             if (active == null || active.untilNs() <= interval.fromNs) {
                 Walk previous = active;
-                active = tracer.traceFlow(claim.declaration, null, interval.fromNs);
+                active = tracer.traceFlow(claim.declaration, null, 0, interval.fromNs);
                 claim.active = active;
                 if (previous != null && previous.ingressEntry() != active.ingressEntry()) {
                     claim.standby = null;
                 }
             }
             interval.endBy(active.untilNs());
-            TablePath activePath = describeWalk(active, claim);
+            TablePath activePath = describeWalk(active, claim, false);
             if (activePath != null) {
                 if (claim.standby == null || claim.standby.untilNs() <= interval.fromNs) {
-                    claim.standby = tracer.traceFlow(claim.declaration, active.ingressEntry(), interval.fromNs);
+                    claim.standby = active.hasDuplicate()
+                            ? tracer.traceFlow(claim.declaration, null, 1, interval.fromNs)
+                            : tracer.traceFlow(claim.declaration, active.ingressEntry(), 0, interval.fromNs);
                 }
                 interval.endBy(claim.standby.untilNs());
                 return new PathRecord(
@@ -119,19 +121,19 @@ final class FlowTimeline {
                         direction.flowId(),
                         direction.isReverse(),
                         activePath,
-                        describeWalk(claim.standby, claim));
+                        describeWalk(claim.standby, claim, active.hasDuplicate()));
             }
         }
         return new PathRecord(timeUs, direction.flowId(), direction.isReverse(), null, null);
     }
 
-    private static @Nullable TablePath describeWalk(Walk walk, Claim claim) {
+    private static @Nullable TablePath describeWalk(Walk walk, Claim claim, boolean isDuplicate) {
         FlowEntry entry = walk.ingressEntry();
         if (entry == null
                 || entry.getCreatedNs() < claim.declaration.timeNs()
                 || entry.getCreatedNs() >= claim.untilNs) {
             return null;
         }
-        return new TablePath(PathReplay.formatPathId(entry.getCookie()), walk.linkIds(), walk.isComplete());
+        return new TablePath(PathReplay.formatPathId(walk.version()), walk.linkIds(), walk.isComplete(), isDuplicate);
     }
 }

@@ -25,8 +25,18 @@ final class TableTracer implements Pipeline.Context {
      * The result of a trace, which holds until {@code untilNs}.
      *
      * @param ingressEntry the entry that stamps the packet with a path version; null if the ingress switch has none
+     * @param version the tunnel ID of this copy, or else the entry's cookie
+     * @param hasDuplicate whether the entry sends the packet on a second path too
      */
-    record Walk(@Nullable FlowEntry ingressEntry, List<String> linkIds, boolean isComplete, long untilNs) {}
+    record Walk(
+            @Nullable FlowEntry ingressEntry,
+            long version,
+            boolean hasDuplicate,
+            List<String> linkIds,
+            boolean isComplete,
+            long untilNs) {}
+
+    private record Copy(Frame frame, int port) {}
 
     private final Wiring wiring;
     private final Network network;
@@ -40,8 +50,7 @@ final class TableTracer implements Pipeline.Context {
     private int switchIndex;
     private @Nullable FlowEntry ignoredEntry;
     private @Nullable FlowEntry stampingEntry;
-    private @Nullable Frame outputFrame;
-    private int outPort;
+    private final List<Copy> copies = new ArrayList<>();
 
     TableTracer(Wiring wiring, List<SwitchHistory> histories) {
         this.wiring = wiring;
@@ -49,39 +58,51 @@ final class TableTracer implements Pipeline.Context {
         network = wiring.getNetwork();
     }
 
-    /** Traces a packet of {@code flow} at {@code timeNs}, as if the entry {@code ignored} did not exist. */
-    Walk traceFlow(FlowDeclaration flow, @Nullable FlowEntry ignored, long timeNs) {
+    /** Traces a packet of {@code flow} at {@code timeNs}, as if the entry {@code ignored} did not exist. Of several copies, it follows that at {@code copyIndex}. */
+    Walk traceFlow(FlowDeclaration flow, @Nullable FlowEntry ignored, int copyIndex, long timeNs) {
         FlowHeaders headers = flow.headers();
         interval = new Interval(timeNs);
         ignoredEntry = ignored;
         stampingEntry = null;
         switchIndex = wiring.getSwitchOfEndpoint(headers.source());
-        Frame frame = forwardFrame(
+        forwardFrame(
                 new Frame(flow.isReverse() ? headers.createReplyFrame(network) : headers.createFrame(network)),
                 network.endpoints().get(headers.source()).port());
         FlowEntry ingressEntry = stampingEntry;
+        boolean hasDuplicate = copies.size() > 1;
+        Copy copy = findCopy(copyIndex);
+        long version = copy == null ? 0 : copy.frame.getTunnelId();
+        if (version == 0 && ingressEntry != null) {
+            version = ingressEntry.getCookie();
+        }
         List<String> linkIds = new ArrayList<>();
-        while (frame != null && linkIds.size() < MAX_LINK_COUNT) {
-            int linkEnd = wiring.findLinkEnd(switchIndex, outPort);
+        boolean isComplete = false;
+        while (copy != null && linkIds.size() < MAX_LINK_COUNT) {
+            int linkEnd = wiring.findLinkEnd(switchIndex, copy.port);
             if (linkEnd == Wiring.NO_LINK_END) {
-                return new Walk(ingressEntry, linkIds, isDelivered(frame, headers.destination()), interval.untilNs);
+                isComplete = isDelivered(copy.frame, copy.port, headers.destination());
+                break;
             }
             linkIds.add(network.links().get(Wiring.getLinkIndex(linkEnd)).id());
             int farEnd = Wiring.getOppositeEnd(linkEnd);
             switchIndex = wiring.getSwitchOfLinkEnd(farEnd);
-            frame = forwardFrame(frame, wiring.getPortOfLinkEnd(farEnd));
+            forwardFrame(copy.frame, wiring.getPortOfLinkEnd(farEnd));
+            copy = findCopy(0);
         }
-        return new Walk(ingressEntry, linkIds, false, interval.untilNs);
+        return new Walk(ingressEntry, version, hasDuplicate, linkIds, isComplete, interval.untilNs);
     }
 
-    /** Returns the first frame that the current switch outputs, if any. */
-    private @Nullable Frame forwardFrame(Frame frame, int inPort) {
-        outputFrame = null;
+    /** Sets {@link #copies} to the frames that the current switch outputs. */
+    private void forwardFrame(Frame frame, int inPort) {
+        copies.clear();
         pipeline.forwardFrame(frame, inPort, 0);
-        return outputFrame;
     }
 
-    private boolean isDelivered(Frame frame, int endpointIndex) {
+    private @Nullable Copy findCopy(int index) {
+        return index < copies.size() ? copies.get(index) : null;
+    }
+
+    private boolean isDelivered(Frame frame, int outPort, int endpointIndex) {
         Endpoint destination = network.endpoints().get(endpointIndex);
         return switchIndex == wiring.getSwitchOfEndpoint(endpointIndex)
                 && outPort == destination.port()
@@ -104,10 +125,7 @@ final class TableTracer implements Pipeline.Context {
 
     @Override
     public void output(Frame frame, int port, long nowNs) {
-        if (outputFrame == null) {
-            outputFrame = frame;
-            outPort = port;
-        }
+        copies.add(new Copy(frame, port));
     }
 
     @Override

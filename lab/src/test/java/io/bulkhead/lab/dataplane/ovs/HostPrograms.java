@@ -21,6 +21,11 @@ final class HostPrograms implements AutoCloseable {
 
     private static final Pattern LISTENING_MESSAGE = Pattern.compile("listening on|starting data transfer loop");
 
+    /** A sender that has stalled catches up by at most this much, which its flow's meter must pass at once. */
+    private static final long MAX_BACKLOG_NS = 20_000_000;
+
+    record Pace(int lineLength, int linesPerWrite, long lineIntervalNs) {}
+
     private final OvsNetwork network;
     private final Path directory;
     private final List<Process> processes = new ArrayList<>();
@@ -34,6 +39,16 @@ final class HostPrograms implements AutoCloseable {
     /** The addresses are those of {@code socat}. It returns once the receiver listens. */
     Stream startStream(String source, String sendAddress, String destination, String receiveAddress, int linesPerWrite)
             throws IOException {
+        return startStream(
+                source,
+                sendAddress,
+                destination,
+                receiveAddress,
+                new Pace(LINE_LENGTH, linesPerWrite, LINE_INTERVAL_NS));
+    }
+
+    Stream startStream(String source, String sendAddress, String destination, String receiveAddress, Pace pace)
+            throws IOException {
         Path receivedFile = Files.createTempFile(directory, "received", ".txt");
         Path logFile = Files.createTempFile(directory, "receiver", ".log");
         Process receiver = new ProcessBuilder(
@@ -43,14 +58,14 @@ final class HostPrograms implements AutoCloseable {
                 .start();
         processes.add(receiver);
         waitUntilListening(receiver, logFile);
-        String blockSize = "-b" + LINE_LENGTH * linesPerWrite;
+        String blockSize = "-b" + pace.lineLength * pace.linesPerWrite;
         Process sender = new ProcessBuilder(
                         network.wrapHostCommand(source, "socat", blockSize, "-u", "STDIN", sendAddress))
                 .redirectError(Redirect.INHERIT)
                 .start();
         processes.add(sender);
-        Stream stream = new Stream(sender.getOutputStream(), receivedFile);
-        writers.add(RepeatingTask.start("writer", () -> stream.writeLines(linesPerWrite)));
+        Stream stream = new Stream(sender.getOutputStream(), receivedFile, pace);
+        writers.add(RepeatingTask.start("writer", stream::writeLines));
         return stream;
     }
 
@@ -72,9 +87,12 @@ final class HostPrograms implements AutoCloseable {
     static final class Stream {
         private final OutputStream input;
         private final Path receivedFile;
+        private final Pace pace;
         private volatile int sentCount;
+        private long nextWriteNs = System.nanoTime();
 
-        private Stream(OutputStream input, Path receivedFile) {
+        private Stream(OutputStream input, Path receivedFile, Pace pace) {
+            this.pace = pace;
             this.input = input;
             this.receivedFile = receivedFile;
         }
@@ -89,19 +107,22 @@ final class HostPrograms implements AutoCloseable {
             return Files.readString(receivedFile)
                     .lines()
                     .filter(line -> line.endsWith("."))
-                    .map(line -> Integer.parseInt(line, 0, LINE_LENGTH - 2, 10))
+                    .map(line -> Integer.parseInt(line, 0, pace.lineLength - 2, 10))
                     .toList();
         }
 
-        private void writeLines(int count) throws IOException {
+        private void writeLines() throws IOException {
             int number = sentCount;
-            for (int index = 0; index < count; index++) {
-                input.write(
-                        ("%0" + (LINE_LENGTH - 2) + "d.\n").formatted(number++).getBytes(US_ASCII));
+            for (int index = 0; index < pace.linesPerWrite; index++) {
+                input.write(("%0" + (pace.lineLength - 2) + "d.\n")
+                        .formatted(number++)
+                        .getBytes(US_ASCII));
             }
             input.flush();
             sentCount = number;
-            LockSupport.parkNanos(count * LINE_INTERVAL_NS);
+            nextWriteNs = Math.max(nextWriteNs, System.nanoTime() - MAX_BACKLOG_NS)
+                    + pace.linesPerWrite * pace.lineIntervalNs;
+            LockSupport.parkNanos(nextWriteNs - System.nanoTime());
         }
     }
 }

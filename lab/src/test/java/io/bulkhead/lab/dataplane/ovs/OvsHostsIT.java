@@ -3,6 +3,7 @@ package io.bulkhead.lab.dataplane.ovs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.Sets;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Flow;
 import io.bulkhead.deployment.Hierarchy;
@@ -24,6 +25,7 @@ import io.bulkhead.lab.workload.Target;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.Protection;
 import io.bulkhead.model.network.Domain;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Link;
@@ -36,6 +38,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -171,6 +174,74 @@ class OvsHostsIT {
         assertProgramsRecover();
         switches.restartSwitchDaemon("d0");
         assertProgramsRecover();
+    }
+
+    @Test
+    void protectedFlowLosesNothingInTwentyCuts() throws Exception {
+        client.putFlow(createFlow("trip", "west", "east", IpProtocol.UDP, 7000).toBuilder()
+                .setBandwidthKbps(7000)
+                .setMaxLatencyUs(100_000)
+                .setPriority(7)
+                .setProtection(Protection.ONE_PLUS_ONE)
+                .build());
+        waitUntilTripHasPaths(2);
+        // SO_RCVBUFFORCE keeps the packets of a receiver that waits for a core.
+        Stream trip = programs.startStream(
+                "west",
+                "UDP4-SENDTO:10.0.0.2:7000",
+                "east",
+                "UDP4-RECV:7000,setsockopt-listen=1:33:x00000004",
+                new HostPrograms.Pace(32, 1, 1_000_000));
+
+        for (int index = 0; index < 10; index++) {
+            Target link = selectLink(index);
+            applyAction(new Action.Cut(link, false));
+            waitUntilTripHasPaths(1);
+            waitUntilReceived(trip, trip.getSentCount() + 200);
+            applyAction(new Action.Repair(link));
+            waitUntilTripHasPaths(2);
+        }
+        for (String group : Hierarchy.listGroups(NETWORK)) {
+            applyAction(new Action.Fail(group, Failure.KILL, ReplicaSelector.ALL));
+        }
+        for (int index = 0; index < 10; index++) {
+            Target link = selectLink(index + 1);
+            applyAction(new Action.Cut(link, true));
+            int cutNumber = trip.getSentCount() + 100;
+            waitUntilReceived(trip, cutNumber + 200);
+            assertThat(trip.readReceivedNumbers()).containsOnlyOnce(cutNumber);
+            applyAction(new Action.Repair(link));
+            int repairNumber = trip.getSentCount();
+            waitUntilReceived(trip, repairNumber + 200);
+            assertThat(Collections.frequency(trip.readReceivedNumbers(), repairNumber + 1))
+                    .isEqualTo(2);
+        }
+
+        int sentCount = trip.getSentCount();
+        waitUntilReceived(trip, sentCount + 200);
+        assertThat(Sets.difference(Set.copyOf(listNumbers(sentCount)), Set.copyOf(trip.readReceivedNumbers())))
+                .isEmpty();
+        progress.report("0 of " + sentCount + " packets were lost");
+    }
+
+    /** The planes take turns. The links include both hosts' first ones, interior ones and boundary ones. */
+    private static Target selectLink(int index) {
+        String plane = index % 2 == 0 ? FAST : SLOW;
+        List<Link> links = NETWORK.links().stream()
+                .filter(link -> link.id().startsWith(plane))
+                .toList();
+        return new Target.Links(List.of(links.get(index).id()));
+    }
+
+    private void waitUntilTripHasPaths(int expectedCount) throws Exception {
+        progress.waitUntil(
+                () -> {
+                    Flow flow = client.getFlow("trip", Duration.ofSeconds(1));
+                    return flow.paths().size() == expectedCount
+                            ? Optional.empty()
+                            : Optional.of("flow trip has " + flow.paths() + "; expected " + expectedCount + " paths");
+                },
+                TIMEOUT);
     }
 
     private void restartDomain(String domain) throws Exception {

@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /** Seeded rules and frames for switch 0. Labels and ports come from small ranges, so that many frames match. */
 final class RandomCase {
@@ -77,12 +78,14 @@ final class RandomCase {
                 FlowMatch match =
                         new FlowMatch(choose(random, localEndpoints).getNumber(), DESTINATION_IP, protocol, port);
                 IngressEntry active = new IngressEntry(1, chooseLegStart(random));
+                LegStart second = chooseLegStart(random);
+                // A path within one switch has no second.
+                boolean isDuplicate = random.nextBoolean()
+                        && Stream.of(active.start(), second)
+                                .allMatch(start -> interiorPorts.contains(start.outPort())
+                                        || boundaryPorts.contains(start.outPort()));
                 dataPlane.putIngress(
-                        match,
-                        port % QueueClasses.COUNT,
-                        RATE_KBPS,
-                        active,
-                        new IngressEntry(2, chooseLegStart(random)));
+                        match, port % QueueClasses.COUNT, RATE_KBPS, active, new IngressEntry(2, second, isDuplicate));
             }
         }
     }
