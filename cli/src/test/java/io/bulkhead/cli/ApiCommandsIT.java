@@ -72,6 +72,22 @@ final class ApiCommandsIT {
     }
 
     @Test
+    void switchesToTheStandbyUnlessBothPathsAreActive() throws IOException {
+        String put = "flow put trip --replace --port 7 --max-latency-us 50000 --diversity link" + PUT_OPTIONS;
+        runApiCommand(0, put);
+        JsonNode standby = readJson("flow get trip").path("paths").path(1).path("boundary_links");
+
+        assertThat(readJson("flow switchover trip").path("paths").path(0).path("boundary_links"))
+                .isEqualTo(standby);
+        assertThat(runApiCommand(0, "audit --subject trip")).contains("flow.switchover");
+
+        runApiCommand(0, put + " --protection one_plus_one");
+        assertThat(runApiCommand(0, "flow get trip")).contains("one_plus_one").doesNotContain("standby");
+        assertThat(runApiCommand(1, "flow switchover trip")).contains("409", "both its paths are active");
+        runApiCommand(0, "flow delete trip");
+    }
+
+    @Test
     void importsNothingFromInvalidSheetAndChangesNothingOnRerun() throws IOException {
         String sheet = """
                 Planned flows

@@ -59,7 +59,9 @@ final class InventoryUpdateTest {
 
         assertThat(update.north.getLinks(1).getSharedSrlgsList()).containsExactly(0);
         assertThat(InventoryDiff.compare(north, update.north)).isEmpty();
-        assertThat(InventoryDiff.compare(parent, update.parent)).singleElement().matches(InventoryChange::isDisruptive);
+        assertThat(InventoryDiff.compare(parent, update.parent))
+                .singleElement()
+                .hasToString("modify boundary link lease (srlgs [] -> [duct])");
     }
 
     @Test
@@ -119,10 +121,23 @@ final class InventoryUpdateTest {
     }
 
     @Test
-    void removalOfAnSrlgIsDisruptive() throws IOException {
-        Update update = renumber(TWO_DOMAINS.replace(", \"srlgs\": [\"duct\"]", ""));
+    void srlgsLatenciesAndDatapathIdsChangeInService() throws IOException {
+        Update update = renumber(TWO_DOMAINS
+                .replace(", \"srlgs\": [\"duct\"]", "")
+                .replace("\"latency_us\": 30", "\"latency_us\": 35")
+                .replace("\"datapath_id\": 1", "\"datapath_id\": 153"));
 
-        assertThat(InventoryDiff.compare(north, update.north)).singleElement().matches(InventoryChange::isDisruptive);
+        assertThat(InventoryDiff.compare(north, update.north)).hasSize(3).noneMatch(InventoryChange::isDisruptive);
+        assertThat(InventoryDiff.compare(parent, update.parent)).isNotEmpty().noneMatch(InventoryChange::isDisruptive);
+    }
+
+    @Test
+    void exchangeOfDatapathIdsIsDisruptive() throws IOException {
+        Update update = renumber(TWO_DOMAINS
+                .replace("\"datapath_id\": 1", "\"datapath_id\":2")
+                .replace("\"datapath_id\": 2", "\"datapath_id\": 1"));
+
+        assertThat(InventoryDiff.compare(north, update.north)).hasSize(2).allMatch(InventoryChange::isDisruptive);
     }
 
     @Test

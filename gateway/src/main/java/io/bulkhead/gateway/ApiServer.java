@@ -26,6 +26,7 @@ import io.bulkhead.gateway.resource.MonitoringResource;
 import io.bulkhead.gateway.resource.NetworkResource;
 import io.bulkhead.gateway.resource.OrphanResource;
 import io.bulkhead.gateway.resource.ReoptimizationResource;
+import io.bulkhead.gateway.resource.SwitchoverResource;
 import io.bulkhead.gateway.resource.TokenResource;
 import io.bulkhead.gateway.resource.TraceResource;
 import io.bulkhead.gateway.resource.WhatIfResource;
@@ -122,6 +123,7 @@ final class ApiServer extends VerticleBase {
         DomainLinks domains = new DomainLinks(context, transport, config.domains());
         new DrainResource(parent, sender, domains, clock).bindOperations(api);
         new ReoptimizationResource(parent, sender).bindOperations(api);
+        new SwitchoverResource(vertx, parent, sender).bindOperations(api);
         new OrphanResource(parent, sender).bindOperations(api);
         new WhatIfResource(parent, sender, domains).bindOperations(api);
         new ContingencyResource(parent, sender, domains).bindOperations(api);

@@ -265,6 +265,22 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Reoptimization"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/flows/{id}/switchover:
+    post:
+      operationId: switchOverFlow
+      tags: [operations]
+      x-role: operator
+      summary: Make a flow's standby active, and its active path the standby, without loss
+      description: 409 unless the flow is installed, and has a standby that works and crosses no drained element.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: The flow, after its ingress switch has confirmed the change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Flow"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/orphans:
     get:
       operationId: listOrphans
@@ -643,7 +659,7 @@ components:
   responses:
     Problem:
       description: >-
-        400 invalid, 401 no valid token, 403 role too low, 404 unknown, 409 duplicate or flow limit, 412 other revision,
+        400 invalid, 401 no valid token, 403 role too low, 404 unknown, 409 duplicate, flow limit or wrong state, 412 other revision,
         413 too large, 422 reused idempotency key, 429 overloaded, 503 no leader. Retry 429 and 503.
       headers:
         Retry-After: {schema: {type: integer}, description: "Seconds, on 429 and 503."}

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             FlowHistoryCommand.class,
             FlowTraceCommand.class,
             FlowReoptimizeCommand.class,
+            FlowSwitchoverCommand.class,
             FlowDeleteCommand.class,
             FlowImportCommand.class,
             FlowExportCommand.class,

@@ -6,9 +6,11 @@ import io.bulkhead.deployment.inventory.InventoryChange.Kind;
 import io.bulkhead.deployment.inventory.InventoryChange.Operation;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.model.network.LinkCapacities;
 import io.bulkhead.model.network.Network;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +20,12 @@ import java.util.TreeSet;
 
 /** Compares two inventories of one group, in which the same element has the same number. */
 public final class InventoryDiff {
+    /** Each group checks its flows' paths after a change, and moves those that a latency or an SRLG has made noncompliant. */
     private static final Set<String> NON_DISRUPTIVE_FIELDS =
-            Set.of("kind", "contract", "site_a", "site_b", "reservable_kbps");
+            Set.of("kind", "contract", "site_a", "site_b", "reservable_kbps", "latency_us");
+
     private static final String CAPACITY_FIELD = "capacity_kbps";
+    private static final String DATAPATH_FIELD = "datapath_id";
 
     private record Key(Kind kind, String id) {}
 
@@ -64,7 +69,7 @@ public final class InventoryDiff {
             if (after == null) {
                 changes.add(new InventoryChange(Operation.REMOVE, key.kind, key.id, before.number, "", true));
             } else if (!after.equals(before)) {
-                changes.add(describeModification(key, before, after));
+                changes.add(describeModification(key, before, after, previous.values()));
             }
         });
         next.forEach((key, after) -> {
@@ -89,10 +94,11 @@ public final class InventoryDiff {
         return inventory.hasPlanBudget() ? Integer.toString(inventory.getPlanBudget()) : "default";
     }
 
-    private static InventoryChange describeModification(Key key, Element before, Element after) {
+    private static InventoryChange describeModification(
+            Key key, Element before, Element after, Collection<Element> previous) {
         List<String> details = new ArrayList<>();
-        boolean isDisruptive = !before.srlgs.equals(after.srlgs);
-        if (isDisruptive) {
+        boolean isDisruptive = false;
+        if (!before.srlgs.equals(after.srlgs)) {
             details.add("srlgs " + before.srlgs + " -> " + after.srlgs);
         }
         for (FieldDescriptor field : before.fields.getDescriptorForType().getFields()) {
@@ -102,7 +108,12 @@ public final class InventoryDiff {
                 String name = field.getName();
                 details.add(oldValue instanceof Message ? name : name + " " + oldValue + " -> " + newValue);
                 boolean isCapacityIncrease = name.equals(CAPACITY_FIELD) && (long) newValue > (long) oldValue;
-                isDisruptive |= !isCapacityIncrease && !NON_DISRUPTIVE_FIELDS.contains(name);
+                // The ID of another switch would have that one take this one's rules.
+                boolean isReplacement = name.equals(DATAPATH_FIELD)
+                        && previous.stream()
+                                .noneMatch(other -> other.fields instanceof SwitchEntry entry
+                                        && newValue.equals(entry.getDatapathId()));
+                isDisruptive |= !isCapacityIncrease && !isReplacement && !NON_DISRUPTIVE_FIELDS.contains(name);
             }
         }
         return new InventoryChange(

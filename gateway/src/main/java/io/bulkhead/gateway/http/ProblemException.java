@@ -53,7 +53,7 @@ public final class ProblemException extends RuntimeException {
             case INVALID -> 400;
             case TOKEN_REVOKED -> 401;
             case NOT_FOUND -> 404;
-            case DUPLICATE_MATCH, ALREADY_EXISTS, FLOW_LIMIT -> 409;
+            case DUPLICATE_MATCH, ALREADY_EXISTS, FLOW_LIMIT, WRONG_STATE -> 409;
             case REVISION_MISMATCH -> 412;
             case IDEMPOTENCY_KEY_REUSED -> 422;
             case OVERLOADED -> 429;

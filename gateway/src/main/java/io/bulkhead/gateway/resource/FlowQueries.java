@@ -92,12 +92,13 @@ public final class FlowQueries {
 
     /** A wait that times out may have missed its event, because the parent was lost or the mirror is being copied again. */
     private Future<Void> awaitResolution(String id, long waitMs) {
-        return waiters.awaitResolution(id, waitMs).compose(unused -> {
-            FlowRecord flow = mirror.findFlow(id);
-            return flow == null || flow.getState() == FlowState.PENDING
-                    ? parent.awaitCurrentMirror()
-                    : Future.succeededFuture();
-        });
+        return waiters.awaitChange(id, changed -> changed.getState() != FlowState.PENDING, waitMs)
+                .compose(unused -> {
+                    FlowRecord flow = mirror.findFlow(id);
+                    return flow == null || flow.getState() == FlowState.PENDING
+                            ? parent.awaitCurrentMirror()
+                            : Future.succeededFuture();
+                });
     }
 
     private Future<?> listFlows(ApiRequest request) {

@@ -1,7 +1,6 @@
 package io.bulkhead.gateway.resource;
 
 import io.bulkhead.gateway.parent.FlowMirror;
-import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.FlowRecord;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -10,29 +9,32 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
-/** The requests that wait for a flow to leave the pending state. */
+/** The requests that wait for a change of a flow. */
 final class FlowWaiters implements FlowMirror.Listener {
+    private record Waiter(Predicate<FlowRecord> condition, Promise<Void> promise) {}
+
     private final Vertx vertx;
-    private final Map<String, List<Promise<Void>>> waitersById = new HashMap<>();
+    private final Map<String, List<Waiter>> waitersById = new HashMap<>();
 
     FlowWaiters(Vertx vertx) {
         this.vertx = vertx;
     }
 
-    /** Succeeds when flow {@code id} changes to another state than pending, or after {@code timeoutMs}. */
-    Future<Void> awaitResolution(String id, long timeoutMs) {
-        Promise<Void> promise = Promise.promise();
-        List<Promise<Void>> waiters = waitersById.computeIfAbsent(id, unused -> new ArrayList<>());
-        waiters.add(promise);
-        long timerId = vertx.setTimer(timeoutMs, unused -> {
-            waiters.remove(promise);
+    /** Succeeds when flow {@code id} changes and meets {@code condition}, or after {@code timeoutMs}. */
+    Future<Void> awaitChange(String id, Predicate<FlowRecord> condition, long timeoutMs) {
+        Waiter waiter = new Waiter(condition, Promise.promise());
+        List<Waiter> waiters = waitersById.computeIfAbsent(id, unused -> new ArrayList<>());
+        waiters.add(waiter);
+        long timerId = vertx.setTimer(timeoutMs, unused -> waiter.promise.tryComplete());
+        return waiter.promise.future().andThen(unused -> {
+            vertx.cancelTimer(timerId);
+            waiters.remove(waiter);
             if (waiters.isEmpty()) {
                 waitersById.remove(id);
             }
-            promise.complete();
         });
-        return promise.future().andThen(unused -> vertx.cancelTimer(timerId));
     }
 
     @Override
@@ -41,10 +43,10 @@ final class FlowWaiters implements FlowMirror.Listener {
             return;
         }
         for (FlowRecord flow : flows) {
-            if (flow.getState() != FlowState.PENDING) {
-                List<Promise<Void>> waiters = waitersById.remove(flow.getSpec().getId());
-                if (waiters != null) {
-                    waiters.forEach(Promise::complete);
+            for (Waiter waiter :
+                    List.copyOf(waitersById.getOrDefault(flow.getSpec().getId(), List.of()))) {
+                if (waiter.condition.test(flow)) {
+                    waiter.promise.tryComplete();
                 }
             }
         }

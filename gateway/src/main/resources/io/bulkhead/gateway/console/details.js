@@ -84,7 +84,10 @@ async function describeFlow(id, topology, createFormButton) {
     paths: flow.paths,
     content: [
       definitions,
-      createButtonRow(canDelete && createFormButton(FORMS.deleteFlow, { id, revision: flow.revision })),
+      createButtonRow(
+        canDelete && flow.paths[1]?.role === "standby" && createFormButton(FORMS.switchOver, { id }),
+        canDelete && createFormButton(FORMS.deleteFlow, { id, revision: flow.revision }),
+      ),
       ...createList("History", history.entries.toReversed().map(describeHistoryEntry)),
     ],
   };

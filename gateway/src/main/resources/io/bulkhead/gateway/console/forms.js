@@ -58,6 +58,14 @@ export const FORMS = {
       await sendChange("DELETE", getFlowPath(id), undefined, { "If-Match": `"${revision}"` });
     },
   },
+  switchOver: {
+    title: "Switch to standby",
+    hint: "The two paths exchange their roles, without loss.",
+    fields: [{ name: "id", label: "ID", readOnly: true }],
+    async submit({ id }, sendChange) {
+      await sendChange("POST", `${getFlowPath(id)}/switchover`);
+    },
+  },
   drain: {
     title: "Drain",
     hint: "No new path uses the element, and its flows move without loss.",

@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A path or a part of one, and what an inspection compares its legs with.
  *
- * @param partners the parts of the flow's other path
+ * @param partners the parts of the flow's other path, or of another member's of its diversity group
  * @param rules how {@code part} must be disjoint from {@code partners}; its legs are ignored
  */
 public record InspectedPart(PathPart part, List<PathPart> partners, DisjointLegs rules) {
     static InspectedPart of(Path path, @Nullable Path partner) {
         Flow direction = path.direction;
-        List<Diversity> diversity = direction.getSpec().getDiversityList();
+        List<Diversity> diversity = partner == null || partner.flow == path.flow
+                ? direction.getSpec().getDiversityList()
+                : List.of(Diversity.SRLG);
         return partner == null
                 ? new InspectedPart(toPart(path), List.of(), DisjointLegs.getDefaultInstance())
                 : new InspectedPart(

@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.inspection;
 
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.state.DiversityGroup;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
@@ -181,6 +182,15 @@ public final class PathInspector {
         current.openRoundCount++;
         List<@Nullable Path> partners = new ArrayList<>();
         paths.forEach(path -> partners.add(findPartner(path)));
+        // Of two members of a group that share a private SRLG, the later one moves.
+        for (Path path : List.copyOf(paths)) {
+            for (Path other : DiversityGroup.listOtherPaths(path)) {
+                if (other.flow.key < path.flow.key) {
+                    paths.add(path);
+                    partners.add(other);
+                }
+            }
+        }
         rounds.inspectParts(
                 IntStream.range(0, paths.size())
                         .mapToObj(index -> InspectedPart.of(paths.get(index), partners.get(index)))
@@ -209,7 +219,9 @@ public final class PathInspector {
             } else if (actual.getIsInvalid() && path.getState() == PathState.LIVE) {
                 engine.validator.rejectPath(path);
             }
-            actual.getBottlenecksList().forEach(bottleneck -> current.loads.addPath(path, bottleneck));
+            if (partner == null || partner.flow == path.flow) {
+                actual.getBottlenecksList().forEach(bottleneck -> current.loads.addPath(path, bottleneck));
+            }
         }
     }
 }

@@ -163,6 +163,9 @@ public final class Operations {
             case REOPTIMIZE -> reoptimizer.addRequest(command.getReoptimize());
             case SET_REGION_DRAIN -> issueDecision(Decision.newBuilder().setRegionDrain(command.getSetRegionDrain()));
             case SET_INTERIOR_DRAIN -> setInteriorDrain(command.getSetInteriorDrain());
+            case SWITCH_OVER ->
+                Switchovers.switchOver(
+                        command.getSwitchOver(), flows.findById(command.getSwitchOver()), mover, drains.getSelection());
             case BODY_NOT_SET -> RequestHandler.buildError(Outcome.Code.INVALID, "command", "", "is not supported");
         };
     }

@@ -34,6 +34,21 @@ public final class DiversityGroup {
         return collectPaths().stream().anyMatch(path -> path.flow != flow && path.version > minVersion);
     }
 
+    /** Returns the other members' live paths that {@code path} was placed to be disjoint from. */
+    public static List<Path> listOtherPaths(Path path) {
+        DiversityGroup group = path.flow.getGroup();
+        if (group == null) {
+            return List.of();
+        }
+        List<Path> paths = group.collectPaths();
+        paths.removeIf(other -> other.getState() != PathState.LIVE
+                || other.getValidity() != Validity.VALID
+                || other.direction != other.flow);
+        return paths.contains(path)
+                ? paths.stream().filter(other -> other.flow != path.flow).toList()
+                : List.of();
+    }
+
     /** Returns the paths of all members but {@code flow}, and watches them for {@link #detectReleasedPath}. */
     List<GroupPath> collectPathsToAvoid(@Nullable Flow flow) {
         List<Path> paths = collectPaths();

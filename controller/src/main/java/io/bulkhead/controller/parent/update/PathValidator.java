@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.controller.parent.state.DiversityGroup;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
@@ -9,6 +10,7 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.LegProperties;
 import io.bulkhead.protocol.PathRecord;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -51,6 +53,12 @@ public final class PathValidator {
                         .build());
         context.log.publishFlow(path.flow);
         checkPaths(path.direction);
+        // Only an SRLG that is new to this path counts, so that a claim about another member's path cannot move it.
+        allSrlgs.removeAll(record.getSharedSrlgsList());
+        if (DiversityGroup.listOtherPaths(path).stream()
+                .anyMatch(other -> !Collections.disjoint(other.getRecord().getSharedSrlgsList(), allSrlgs))) {
+            rejectPath(path);
+        }
     }
 
     /** An update in progress relies on the earlier properties of its survivor, so the check is repeated after it. */

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,12 +103,13 @@ final class PacketEvidence {
             return List.of(findFate(packet, transmissions, history, sentUs));
         }
         List<String> crossedLinks = transmissions.stream().map(this::getLinkId).toList();
-        long maxCount = history.stream()
+        ToLongFunction<PathRecord> getScore = record -> computeScore(record, crossedLinks, packet);
+        long maxScore = history.stream()
                 .filter(record -> record.equals(findTables(history, sentUs, record::equals)))
-                .mapToLong(record -> countCrossedLinks(record, crossedLinks))
+                .mapToLong(getScore)
                 .max()
                 .orElse(0);
-        PathRecord tables = findTables(history, sentUs, record -> countCrossedLinks(record, crossedLinks) == maxCount);
+        PathRecord tables = findTables(history, sentUs, record -> getScore.applyAsLong(record) == maxScore);
         List<Fate> fates = new ArrayList<>();
         for (TablePath path : tables == null ? List.<TablePath>of() : tables.listActivePaths()) {
             PathRecord copyTables = new PathRecord(sentUs, flowId, false, path, null);
@@ -119,10 +121,17 @@ final class PacketEvidence {
         return fates;
     }
 
-    private static long countCrossedLinks(PathRecord record, List<String> crossedLinks) {
-        return record.listActivePaths().stream()
-                .flatMap(path -> path.links().stream().takeWhile(crossedLinks::contains))
-                .count();
+    /** Returns the number of crossed links that the tables explain, less their copies that did not start although they could. */
+    private long computeScore(PathRecord tables, List<String> crossedLinks, SentPacket packet) {
+        long score = 0;
+        for (TablePath path : tables.listActivePaths()) {
+            long count = path.links().stream().takeWhile(crossedLinks::contains).count();
+            boolean isMissing = count == 0
+                    && !path.links().isEmpty()
+                    && !outages.wasDown(path.links().get(0), packet.sentNs());
+            score += isMissing ? -1 : count;
+        }
+        return score;
     }
 
     /** Removes and returns the transmissions of the copy that has followed {@code path}. */

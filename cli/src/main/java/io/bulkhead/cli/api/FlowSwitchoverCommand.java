@@ -1,0 +1,28 @@
+package io.bulkhead.cli.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bulkhead.client.ApiJson;
+import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.client.Flow;
+import io.bulkhead.model.FlowSpecs;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "switchover",
+        description = "Make a flow's standby active, and its active path the standby, without loss.")
+final class FlowSwitchoverCommand extends ApiCommand {
+    @Parameters(paramLabel = "ID", description = "The flow's ID.")
+    private String id;
+
+    @Override
+    protected int execute(BulkheadClient client) throws IOException {
+        JsonNode flow = client.sendJson("POST", "/v1/flows/" + FlowSpecs.validateId("id", id) + "/switchover", null);
+        printResult(
+                flow,
+                () -> FlowText.describeFlow(ApiJson.MAPPER.convertValue(flow, Flow.class))
+                        .forEach(this::printLine));
+        return 0;
+    }
+}
