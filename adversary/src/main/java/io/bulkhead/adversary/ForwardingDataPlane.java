@@ -58,6 +58,16 @@ public class ForwardingDataPlane implements DataPlane {
     }
 
     @Override
+    public void putStream(StreamRule rule) {
+        delegate.putStream(rule);
+    }
+
+    @Override
+    public void removeStream(StreamRule rule) {
+        delegate.removeStream(rule);
+    }
+
+    @Override
     public void removeIngress(FlowMatch match) {
         delegate.removeIngress(match);
     }

@@ -5,6 +5,8 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.UnsignedInts;
 import io.bulkhead.allocation.DomainPlan.Side;
 import io.bulkhead.allocation.Findings.SrlgConflict;
+import io.bulkhead.model.EthernetHeader;
+import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.protocol.HeldLeg;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
@@ -276,6 +278,10 @@ final class Candidate {
                     RouteRecord.newBuilder().setPrefixId(prefixId).setEndpoint(demand.destinationEndpoint());
             for (int index = 0; index < path.links.length; index++) {
                 route.addLinks(path.links[index]).addLegIds(legs[index + 1].getId());
+            }
+            EthernetHeader stream = PacketMatches.findStreamHeader(demand.spec());
+            if (stream != null) {
+                route.setStream(stream);
             }
             record.setRoute(route.addAllDomains(listRouteDomains(path, legs)));
         }

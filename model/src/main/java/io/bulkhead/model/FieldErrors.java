@@ -14,6 +14,20 @@ public final class FieldErrors {
         addError(new InvalidFieldException(field, value, detail));
     }
 
+    public void checkRange(String field, int value, int minimum, int maximum) {
+        if (value < minimum || value > maximum) {
+            addError(field, String.valueOf(value), "must be between " + minimum + " and " + maximum);
+        }
+    }
+
+    public boolean isEmpty() {
+        return errors.isEmpty();
+    }
+
+    boolean hasError(String field) {
+        return errors.stream().anyMatch(error -> error.getField().equals(field));
+    }
+
     /** Runs {@code check}, and keeps the {@link InvalidFieldException} that it may throw. */
     public void runCheck(Runnable check) {
         try {
@@ -35,8 +49,7 @@ public final class FieldErrors {
     }
 
     private void addError(InvalidFieldException error) {
-        if (errors.size() < MAX_ERROR_COUNT
-                && errors.stream().noneMatch(earlier -> earlier.getField().equals(error.getField()))) {
+        if (errors.size() < MAX_ERROR_COUNT && !hasError(error.getField())) {
             errors.add(error);
         }
     }

@@ -47,7 +47,7 @@ final class FlowCsv {
         return new FlowCsv().readRows(findHeader(reader), reader, hasFinalLineEnd);
     }
 
-    /** Every cell is an ID, a number or a keyword, so none can start a spreadsheet formula. */
+    /** Every cell is an ID, a number, an address or a keyword, so none can start a spreadsheet formula. */
     static void writeFlows(Writer writer, Iterable<FlowSpec> specs) throws IOException {
         CSVPrinter printer = new CSVPrinter(
                 writer, CSVFormat.RFC4180.builder().setRecordSeparator('\n').get());
@@ -56,9 +56,8 @@ final class FlowCsv {
         printer.printRecord(columns.stream().map(FlowField::getName));
         for (FlowSpec spec : specs) {
             printer.printRecord(columns.stream()
-                    .map(field -> field.getValues(spec).stream()
-                            .map(FlowField::formatValue)
-                            .collect(Collectors.joining("|"))));
+                    .map(field ->
+                            field.getValues(spec).stream().map(String::valueOf).collect(Collectors.joining("|"))));
         }
         printer.flush();
     }
@@ -145,7 +144,7 @@ final class FlowCsv {
     private static boolean isValidCell(FlowColumn column, String cell) {
         try {
             readCell(FlowSpec.newBuilder(), column, cell);
-            return true;
+            return !cell.isEmpty();
         } catch (InvalidFieldException e) {
             return false;
         }
@@ -166,8 +165,11 @@ final class FlowCsv {
                         + column.field().getName() + " twice");
             }
         }
+        boolean hasEthernet = columnsByIndex.values().stream()
+                .anyMatch(column -> column.field().member() != null);
         for (FlowField field : absentFields) {
-            if (field.isRequired()) {
+            if (field.isRequired()
+                    && !(hasEthernet && (field.equals(FlowField.PROTOCOL) || field.equals(FlowField.PORT)))) {
                 throw new IOException("line " + lineNumber + ": the header lacks column " + field.getName()
                         + FlowColumn.describeUnits(field));
             }
@@ -224,6 +226,10 @@ final class FlowCsv {
                     omittedFields.add(column.field());
                 }
             });
+            absentFields.forEach(field -> field.checkPresence(builder, false, errors));
+            columnsByIndex.forEach((index, column) -> column.field()
+                    .checkPresence(
+                            builder, index < cells.size() && !cells.get(index).isEmpty(), errors));
             for (int index : unknownIndexes) {
                 errors.runCheck(() -> checkUnknownCell(index, index < cells.size() ? cells.get(index) : ""));
             }
@@ -236,10 +242,9 @@ final class FlowCsv {
     private static void readCell(FlowSpec.Builder builder, FlowColumn column, String cell) {
         FlowField field = column.field();
         if (cell.isEmpty()) {
-            if (field.isRequired()) {
-                throw new InvalidFieldException(field.getName(), "", "is required");
-            }
-        } else if (field.descriptor().isRepeated()) {
+            return;
+        }
+        if (field.descriptor().isRepeated()) {
             LIST_SEPARATOR.splitAsStream(cell).forEach(element -> field.addValue(builder, element));
         } else {
             field.addValue(builder, column.convertCell(cell));

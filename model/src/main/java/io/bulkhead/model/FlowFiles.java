@@ -211,7 +211,8 @@ public final class FlowFiles {
                             lineNumber,
                             FlowSpecJson.parseSpec(flow),
                             FlowField.ALL.stream()
-                                    .filter(field -> !flow.has(field.getName()))
+                                    .filter(field ->
+                                            !flow.has(field.descriptor().getName()))
                                     .toList());
                 }
             } catch (InvalidFieldException e) {

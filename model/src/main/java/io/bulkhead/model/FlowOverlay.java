@@ -1,37 +1,31 @@
 package io.bulkhead.model;
 
+import io.bulkhead.model.match.MatchConflicts;
+import io.bulkhead.model.match.MatchIndex;
+import io.bulkhead.model.match.PacketMatches;
+import io.bulkhead.model.match.Selector;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The stored flows as a sequence of unapplied changes would leave them, and the rules that relate a put to them. */
 public final class FlowOverlay {
-    /** The packets that one direction of a flow selects. */
-    public record Match(String source, String destination, IpProtocol protocol, int port) {
-        /** A flow the other way on the same port would overlap a bidirectional flow's replies, so that has both. */
-        public static List<Match> listMatches(FlowSpec spec) {
-            Match forward = new Match(spec.getSource(), spec.getDestination(), spec.getProtocol(), spec.getPort());
-            return spec.getBidirectional()
-                    ? List.of(
-                            forward,
-                            new Match(
-                                    /* source= */ forward.destination,
-                                    /* destination= */ forward.source,
-                                    forward.protocol,
-                                    forward.port))
-                    : List.of(forward);
-        }
-    }
-
     /** The flows before the first change, without those whose delete is requested. The defaults have none. */
     public interface Base {
         default @Nullable FlowSpec findById(String id) {
             return null;
         }
 
-        default @Nullable FlowSpec findByMatch(Match match) {
+        /** Returns an accepted flow that has some of the packets of {@code selector}, in either direction. */
+        default @Nullable FlowSpec findOverlap(Selector selector, Predicate<FlowSpec> isAccepted) {
             return null;
+        }
+
+        /** See {@link io.bulkhead.model.match.MatchRules#getPortGroup}. */
+        default String getPortGroup(String endpoint) {
+            return endpoint;
         }
 
         default int countMembers(String group) {
@@ -44,7 +38,7 @@ public final class FlowOverlay {
     /** A deleted flow has the value null. */
     private final Map<String, @Nullable FlowSpec> changesById = new HashMap<>();
 
-    private final Map<Match, FlowSpec> changesByMatch = new HashMap<>();
+    private final MatchIndex<FlowSpec> changesByMatch = new MatchIndex<>();
     private final Map<String, Integer> memberCountDeltas = new HashMap<>();
 
     public FlowOverlay(Base base) {
@@ -53,7 +47,7 @@ public final class FlowOverlay {
 
     /** Returns whether a put of {@code spec} modifies {@code stored}. Any other put adds a flow. */
     public static boolean hasSameMatches(@Nullable FlowSpec stored, FlowSpec spec) {
-        return stored != null && Match.listMatches(stored).equals(Match.listMatches(spec));
+        return stored != null && PacketMatches.haveSameMatch(stored, spec);
     }
 
     /** Returns how many more entries of {@code exclude_domains} are stored after a put of {@code spec}. */
@@ -76,16 +70,16 @@ public final class FlowOverlay {
         return hasChange(id) ? changesById.get(id) : base.findById(id);
     }
 
-    /** Returns the error of a put of {@code spec} if another flow has one of its matches. */
+    /** Returns the error of a put of {@code spec} if another flow has some of its packets. */
     public @Nullable InvalidFieldException findMatchConflict(FlowSpec spec) {
-        for (Match match : Match.listMatches(spec)) {
-            FlowSpec other = findByMatch(match);
-            if (other != null && !other.getId().equals(spec.getId())) {
-                String detail = other.getSource().equals(spec.getSource())
-                        ? " has the same source, destination, protocol and port"
-                        : " has the same protocol and port in the opposite direction, and one of the two flows is bidirectional";
-                return new InvalidFieldException(
-                        "port", Integer.toString(spec.getPort()), "flow " + other.getId() + detail);
+        Predicate<FlowSpec> isOther = flow -> !flow.getId().equals(spec.getId());
+        for (Selector selector : listSelectors(spec)) {
+            FlowSpec other = changesByMatch.findOwner(selector, isOther);
+            if (other == null) {
+                other = base.findOverlap(selector, isOther.and(stored -> !hasChange(stored.getId())));
+            }
+            if (other != null) {
+                return MatchConflicts.createError(spec, selector, other, "");
             }
         }
         return null;
@@ -108,7 +102,7 @@ public final class FlowOverlay {
     public void putFlow(FlowSpec spec) {
         deleteFlow(spec.getId());
         changesById.put(spec.getId(), spec);
-        Match.listMatches(spec).forEach(match -> changesByMatch.put(match, spec));
+        changesByMatch.addOwner(listSelectors(spec), spec);
         memberCountDeltas.merge(spec.getDiversityGroup(), 1, Integer::sum);
     }
 
@@ -116,17 +110,15 @@ public final class FlowOverlay {
         FlowSpec spec = findById(id);
         changesById.put(id, null);
         if (spec != null) {
-            Match.listMatches(spec).forEach(match -> changesByMatch.remove(match, spec));
+            changesByMatch.removeOwner(listSelectors(spec), spec);
             memberCountDeltas.merge(spec.getDiversityGroup(), -1, Integer::sum);
         }
     }
 
-    private @Nullable FlowSpec findByMatch(Match match) {
-        FlowSpec changed = changesByMatch.get(match);
-        if (changed != null) {
-            return changed;
-        }
-        FlowSpec stored = base.findByMatch(match);
-        return stored == null || hasChange(stored.getId()) ? null : stored;
+    private List<Selector> listSelectors(FlowSpec spec) {
+        return PacketMatches.listDirections(spec).stream()
+                .flatMap(direction ->
+                        Selector.listSelectors(direction, base.getPortGroup(direction.getSource())).stream())
+                .toList();
     }
 }

@@ -1,7 +1,10 @@
 package io.bulkhead.model;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import io.bulkhead.model.FlowOverlay.Match;
+import io.bulkhead.model.match.MatchConflicts;
+import io.bulkhead.model.match.MatchIndex;
+import io.bulkhead.model.match.PacketMatches;
+import io.bulkhead.model.match.Selector;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -11,6 +14,13 @@ import java.util.Set;
 
 /** The valid rows of a flow file, and an error for each of the others. */
 public final class FlowSheet {
+    /** A row always states these whole. */
+    private static final Set<String> SERVICE_FIELDS = Set.of("protocol", "port", "ethernet");
+
+    /** They have no meaning with other endpoints or another service. */
+    private static final Set<String> ADDRESS_FIELDS =
+            Set.of("source_prefix", "destination_prefix", "group_ip", "allow_fragments");
+
     /**
      * A valid flow and the 1-based line on which it starts.
      *
@@ -20,7 +30,18 @@ public final class FlowSheet {
         /** Returns the row's flow with the omitted fields of {@code storedSpec}. */
         public FlowSpec mergeSpec(FlowSpec storedSpec) {
             FlowSpec.Builder merged = spec.toBuilder();
-            omittedFields.forEach(field -> merged.setField(field, storedSpec.getField(field)));
+            boolean hasSameService = spec.getSource().equals(storedSpec.getSource())
+                    && spec.getDestination().equals(storedSpec.getDestination())
+                    && PacketMatches.formatService(spec).equals(PacketMatches.formatService(storedSpec));
+            for (FieldDescriptor field : omittedFields) {
+                boolean isKept = field.isRepeated()
+                        || (storedSpec.hasField(field)
+                                && !SERVICE_FIELDS.contains(field.getName())
+                                && (hasSameService || !ADDRESS_FIELDS.contains(field.getName())));
+                if (isKept) {
+                    merged.setField(field, storedSpec.getField(field));
+                }
+            }
             return merged.build();
         }
     }
@@ -39,7 +60,7 @@ public final class FlowSheet {
     private final Map<List<FlowField>, List<FieldDescriptor>> descriptorLists = new HashMap<>();
 
     private final Map<String, Row> rowsById = new HashMap<>();
-    private final Map<Match, Row> rowsByMatch = new HashMap<>();
+    private final MatchIndex<Row> rowsByMatch = new MatchIndex<>();
 
     FlowSheet() {}
 
@@ -56,7 +77,7 @@ public final class FlowSheet {
         return List.copyOf(ignoredColumns);
     }
 
-    /** Adds a flow, or throws if its ID or its match is that of an earlier row. */
+    /** Adds a flow, or throws if its ID is that of an earlier row, or its match overlaps one. */
     void addRow(long lineNumber, FlowSpec spec, List<FlowField> omittedFields) {
         Row sameId = rowsById.get(spec.getId());
         if (sameId != null) {
@@ -68,14 +89,14 @@ public final class FlowSheet {
                 descriptorLists.computeIfAbsent(
                         omittedFields,
                         fields -> fields.stream().map(FlowField::descriptor).toList()));
-        Row sameMatch = rowsByMatch.putIfAbsent(Match.listMatches(spec).get(0), row);
-        if (sameMatch != null) {
-            throw new InvalidFieldException(
-                    "port",
-                    String.valueOf(spec.getPort()),
-                    "flow " + sameMatch.spec().getId() + " on line " + sameMatch.lineNumber()
-                            + " has the same source, destination, protocol and port");
+        List<Selector> selectors = Selector.listSelectors(spec, spec.getSource());
+        for (Selector selector : selectors) {
+            Row other = rowsByMatch.findOwner(selector, unused -> true);
+            if (other != null) {
+                throw MatchConflicts.createError(spec, selector, other.spec(), " on line " + other.lineNumber());
+            }
         }
+        rowsByMatch.addOwner(selectors, row);
         rowsById.put(spec.getId(), row);
         rows.add(row);
     }

@@ -9,11 +9,16 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.Module;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import io.bulkhead.model.match.PacketMatches;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a flow specification. */
 public final class FlowSpecJson {
+    private static final String ETHERNET = "ethernet";
+
     private FlowSpecJson() {}
 
     /** Returns a Jackson module that reads and writes {@link FlowSpec} values. */
@@ -46,20 +51,15 @@ public final class FlowSpecJson {
         FlowSpec.Builder builder = FlowSpec.newBuilder();
         FieldErrors errors = new FieldErrors();
         for (Map.Entry<String, JsonNode> property : node.properties()) {
-            FlowField field = FlowField.findField(property.getKey());
-            JsonNode value = property.getValue();
-            if (field == null) {
-                errors.addError(
-                        property.getKey(), formatNode(value), "is not one of the fields " + FlowField.describeFields());
-            } else if (!value.isNull()) {
-                errors.runCheck(() -> readField(builder, field, value));
+            if (property.getKey().equals(ETHERNET)) {
+                readEthernet(builder, property.getValue(), errors);
+            } else {
+                FlowField field = FlowField.findField(property.getKey());
+                readProperty(builder, field == null || field.member() != null ? null : field, property, errors);
             }
         }
-        for (FlowField field : FlowField.ALL) {
-            if (field.isRequired() && !node.hasNonNull(field.getName())) {
-                errors.addError(field.getName(), "", "is required");
-            }
-        }
+        FlowField.ALL.forEach(field ->
+                field.checkPresence(builder, node.hasNonNull(field.descriptor().getName()), errors));
         return FlowSpecs.validate(builder.build(), errors);
     }
 
@@ -68,25 +68,68 @@ public final class FlowSpecJson {
         generator.writeStartObject();
         for (FlowField field : FlowField.ALL) {
             if (field.descriptor().isRepeated()) {
-                generator.writeArrayFieldStart(field.getName());
-                for (Object element : field.getValues(spec)) {
-                    generator.writeString(FlowField.formatValue(element));
+                if (field.isAlwaysWritten() || spec.getRepeatedFieldCount(field.descriptor()) > 0) {
+                    generator.writeArrayFieldStart(field.getName());
+                    writeValues(generator, null, field.getValues(spec));
+                    generator.writeEndArray();
                 }
-                generator.writeEndArray();
-                continue;
-            }
-            Object value = spec.getField(field.descriptor());
-            if (value instanceof Integer number) {
-                generator.writeNumberField(field.getName(), number);
-            } else if (value instanceof Boolean flag) {
-                if (flag) {
-                    generator.writeBooleanField(field.getName(), true);
-                }
-            } else if (field.isRequired() || spec.hasField(field.descriptor())) {
-                generator.writeStringField(field.getName(), FlowField.formatValue(value));
+            } else if (field.member() == null && (field.isAlwaysWritten() || spec.hasField(field.descriptor()))) {
+                writeValues(generator, field.getName(), field.getValues(spec));
             }
         }
+        if (spec.hasEthernet()) {
+            generator.writeObjectFieldStart(ETHERNET);
+            for (FlowField field : FlowField.ALL) {
+                if (field.member() != null) {
+                    writeValues(generator, field.member().getName(), field.getValues(spec));
+                }
+            }
+            generator.writeEndObject();
+        }
         generator.writeEndObject();
+    }
+
+    /** {@code name} is null in an array. */
+    private static void writeValues(JsonGenerator generator, @Nullable String name, List<?> values) throws IOException {
+        for (Object value : values) {
+            if (name != null) {
+                generator.writeFieldName(name);
+            }
+            if (value instanceof Integer number) {
+                generator.writeNumber(number);
+            } else if (value instanceof Boolean flag) {
+                generator.writeBoolean(flag);
+            } else {
+                generator.writeString(value.toString());
+            }
+        }
+    }
+
+    private static void readEthernet(FlowSpec.Builder builder, JsonNode header, FieldErrors errors) {
+        if (header.isObject()) {
+            builder.setEthernet(EthernetHeader.getDefaultInstance());
+            for (Map.Entry<String, JsonNode> property : header.properties()) {
+                String name = ETHERNET + "." + property.getKey();
+                readProperty(builder, FlowField.findField(name), Map.entry(name, property.getValue()), errors);
+            }
+        } else if (!header.isNull()) {
+            errors.addError(ETHERNET, formatNode(header), "must be a JSON object");
+        }
+    }
+
+    /** {@code field} is null if the property is unknown. */
+    private static void readProperty(
+            FlowSpec.Builder builder,
+            @Nullable FlowField field,
+            Map.Entry<String, JsonNode> property,
+            FieldErrors errors) {
+        JsonNode value = property.getValue();
+        if (field == null) {
+            errors.addError(
+                    property.getKey(), formatNode(value), "is not one of the fields " + FlowField.describeFields());
+        } else if (!value.isNull()) {
+            errors.runCheck(() -> readField(builder, field, value));
+        }
     }
 
     private static void readField(FlowSpec.Builder builder, FlowField field, JsonNode value) {
@@ -100,18 +143,15 @@ public final class FlowSpecJson {
     }
 
     private static void readScalar(FlowSpec.Builder builder, FlowField field, JsonNode value) {
-        switch (field.descriptor().getJavaType()) {
-            case INT -> requireType(value.isIntegralNumber(), field, value, "integer");
-            case BOOLEAN -> requireType(value.isBoolean(), field, value, "boolean");
-            default -> requireType(value.isTextual(), field, value, "string");
+        String type = value.isIntegralNumber()
+                ? "integer"
+                : value.isBoolean() ? "boolean" : value.isTextual() ? "string" : "";
+        if (!field.listJsonTypes().contains(type)) {
+            throw new InvalidFieldException(
+                    field.getName(), formatNode(value), "must be a JSON " + String.join(" or ", field.listJsonTypes()));
         }
-        field.addValue(builder, value.asText());
-    }
-
-    private static void requireType(boolean hasType, FlowField field, JsonNode value, String typeName) {
-        if (!hasType) {
-            throw new InvalidFieldException(field.getName(), formatNode(value), "must be a JSON " + typeName);
-        }
+        boolean isDecimalEtherType = value.isInt() && field.getName().equals("ethernet.ether_type");
+        field.addValue(builder, isDecimalEtherType ? PacketMatches.formatEtherType(value.intValue()) : value.asText());
     }
 
     private static String formatNode(JsonNode value) {

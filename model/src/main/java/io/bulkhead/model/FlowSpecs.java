@@ -1,5 +1,6 @@
 package io.bulkhead.model;
 
+import io.bulkhead.model.match.MatchRules;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -33,20 +34,17 @@ public final class FlowSpecs {
     }
 
     /** As {@link #validate(FlowSpec)}, after a parser has collected {@code errors}. */
-    static FlowSpec validate(FlowSpec spec, FieldErrors errors) {
-        errors.runCheck(() -> validateId("id", spec.getId()));
-        errors.runCheck(() -> validateId("source", spec.getSource()));
-        errors.runCheck(() -> validateId("destination", spec.getDestination()));
-        if (spec.getSource().equals(spec.getDestination())) {
-            errors.addError("destination", spec.getDestination(), "must differ from source");
+    static FlowSpec validate(FlowSpec request, FieldErrors errors) {
+        errors.runCheck(() -> validateId("id", request.getId()));
+        errors.runCheck(() -> validateId("source", request.getSource()));
+        errors.runCheck(() -> validateId("destination", request.getDestination()));
+        if (request.getSource().equals(request.getDestination())) {
+            errors.addError("destination", request.getDestination(), "must differ from source");
         }
-        if (spec.getProtocol() == IpProtocol.UNRECOGNIZED) {
-            errors.addError("protocol", String.valueOf(spec.getProtocolValue()), "must be udp or tcp");
-        }
-        checkRange(errors, "port", spec.getPort(), 1, MAX_PORT);
-        checkRange(errors, "bandwidth_kbps", spec.getBandwidthKbps(), 1, MAX_BANDWIDTH_KBPS);
-        checkRange(errors, "max_latency_us", spec.getMaxLatencyUs(), 1, MAX_LATENCY_US);
-        checkRange(errors, "priority", spec.getPriority(), 0, MAX_PRIORITY);
+        FlowSpec spec = MatchRules.checkSpec(request, errors);
+        errors.checkRange("bandwidth_kbps", spec.getBandwidthKbps(), 1, MAX_BANDWIDTH_KBPS);
+        errors.checkRange("max_latency_us", spec.getMaxLatencyUs(), 1, MAX_LATENCY_US);
+        errors.checkRange("priority", spec.getPriority(), 0, MAX_PRIORITY);
         if (spec.getDiversityList().contains(Diversity.UNRECOGNIZED)) {
             errors.addError("diversity", spec.getDiversityValueList().toString(), "contains an unknown rule");
         }
@@ -90,12 +88,6 @@ public final class FlowSpecs {
             throw new InvalidFieldException(field, value, value.isEmpty() ? "is required" : "must match " + ID_PATTERN);
         }
         return value;
-    }
-
-    private static void checkRange(FieldErrors errors, String field, int value, int minimum, int maximum) {
-        if (value < minimum || value > maximum) {
-            errors.addError(field, String.valueOf(value), "must be between " + minimum + " and " + maximum);
-        }
     }
 
     private static <T extends Comparable<T>> boolean isStrictlyIncreasing(List<T> values) {

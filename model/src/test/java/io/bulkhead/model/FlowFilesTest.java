@@ -165,7 +165,7 @@ class FlowFilesTest {
             20000   ! 20,000    ! the row has 11 cells and the header has 10
             256     ! -1        ! bandwidth_kbps '-1': must be between 1 and
             256     ! ``        ! bandwidth_kbps: is required
-            udp     ! icmp      ! protocol 'icmp': must be one of udp, tcp
+            udp     ! sctp      ! protocol 'sctp': must be one of udp, tcp
             srlg    ! duct      ! diversity 'duct': must be one of link, node, srlg, domain
             pdc-1   ! pmu-17    ! destination 'pmu-17': must differ from source
             f1      ! =cmd()    ! id '=cmd()': must match
@@ -248,13 +248,13 @@ class FlowFilesTest {
 
     @Test
     void namesEveryInvalidFieldOfARow() throws IOException {
-        String row = ROW.replace("udp", "icmp").replace("256", "fast").replace(",6,", ",9,");
+        String row = ROW.replace("udp", "sctp").replace("256", "fast").replace(",6,", ",9,");
 
         assertThat(parseSheet(HEADER + row, Format.CSV).getErrors())
                 .singleElement()
                 .asString()
                 .startsWith(
-                        "line 2: protocol 'icmp': must be one of udp, tcp; bandwidth_kbps 'fast': must be an integer")
+                        "line 2: protocol 'sctp': must be one of udp, tcp, icmp, any, or a number from 0 to 255; bandwidth_kbps 'fast': must be an integer")
                 .endsWith("a unit; priority '9': must be between 0 and 7");
     }
 

@@ -1,7 +1,10 @@
 package io.bulkhead.openflow;
 
+import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.MeterLimit;
+import io.bulkhead.model.PacketMatch;
+import io.bulkhead.model.match.PacketMatches;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -27,6 +30,11 @@ public interface DataPlane {
 
     int MAX_LABEL = (1 << 20) - 1;
 
+    /** Streams have {@link #STREAM_COUNT} numbers from this one on, above those of endpoints. */
+    int FIRST_STREAM = 0xc0000;
+
+    int STREAM_COUNT = MAX_LABEL - MIN_LABEL - FIRST_STREAM + 1;
+
     /** The limit of a hop that passes only the probes of {@link #sendDormantProbe}, and has no meter or counter of its own. */
     MeterLimit DORMANT_LIMIT = MeterLimit.ZERO;
 
@@ -40,17 +48,45 @@ public interface DataPlane {
      * How a packet starts a leg.
      *
      * @param routeLabel the bottom label of a packet that leaves the domain; NO_LABEL if it goes to {@code endpoint}
-     * @param endpoint the number of the destination endpoint, if {@code routeLabel} is NO_LABEL
+     * @param endpoint the number of the destination endpoint, if {@code routeLabel} is NO_LABEL; or that of {@link #putStream},
+     *     unless an ingress switch itself delivers the stream
      * @param segmentLabel the label of the rest of the leg at the next switch, or NO_LABEL if {@code outPort} is the
      *     leg's last port or leads to the endpoint's switch
      * @param outPort an interior port, a boundary port, or the endpoint's access port
      */
-    record LegStart(int routeLabel, int endpoint, int segmentLabel, int outPort) {}
+    record LegStart(int routeLabel, int endpoint, int segmentLabel, int outPort) {
+        public boolean endsAtStream() {
+            return routeLabel == NO_LABEL && endpoint >= FIRST_STREAM;
+        }
+    }
 
-    /** {@code port} is the destination port unless {@code isSourcePort}. A destination port's match wins. */
-    record FlowMatch(int sourceEndpoint, int destinationIp, IpProtocol protocol, int port, boolean isSourcePort) {
+    /**
+     * {@code port} is the destination port unless {@code isSourcePort}. A destination port's match wins.
+     *
+     * @param packets null for a plain flow; otherwise it stands for all but the source
+     */
+    record FlowMatch(
+            int sourceEndpoint,
+            int destinationIp,
+            IpProtocol protocol,
+            int port,
+            boolean isSourcePort,
+            @Nullable PacketMatch packets) {
+        public FlowMatch(int sourceEndpoint, int destinationIp, IpProtocol protocol, int port, boolean isSourcePort) {
+            this(sourceEndpoint, destinationIp, protocol, port, isSourcePort, null);
+        }
+
         public FlowMatch(int sourceEndpoint, int destinationIp, IpProtocol protocol, int port) {
             this(sourceEndpoint, destinationIp, protocol, port, false);
+        }
+
+        public FlowMatch(int sourceEndpoint, PacketMatch packets) {
+            this(sourceEndpoint, 0, IpProtocol.ANY, 0, false, packets);
+        }
+
+        /** Returns null unless the packets are an Ethernet stream or IP multicast. */
+        public @Nullable EthernetHeader findStreamHeader() {
+            return packets == null ? null : PacketMatches.findStreamHeader(packets);
         }
     }
 
@@ -70,11 +106,22 @@ public interface DataPlane {
      * an endpoint, so each {@link LegStart} has both readings. A rate is the reservation that gives the rule's meter.
      */
     record SwitchRules(
-            List<SegmentRule> segments, List<HopRule> hops, List<IngressRule> ingresses, IntSet blockedPorts) {}
+            List<SegmentRule> segments,
+            List<HopRule> hops,
+            List<IngressRule> ingresses,
+            List<StreamRule> streams,
+            IntSet blockedPorts) {
+        public SwitchRules(
+                List<SegmentRule> segments, List<HopRule> hops, List<IngressRule> ingresses, IntSet blockedPorts) {
+            this(segments, hops, ingresses, List.of(), blockedPorts);
+        }
+    }
 
     record SegmentRule(int label, int nextLabel, int outPort) {}
 
     record HopRule(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {}
+
+    record StreamRule(int stream, int endpoint, EthernetHeader header) {}
 
     /** The active entry is the first of {@code entries}. */
     record IngressRule(FlowMatch match, int queueClass, long rateKbps, List<IngressEntry> entries) {}
@@ -125,6 +172,11 @@ public interface DataPlane {
     void putExitCounter(int boundaryPort, int routeLabel);
 
     void removeExitCounter(int boundaryPort, int routeLabel);
+
+    /** Delivers the packets of the legs that end at {@code rule.stream()}. */
+    void putStream(StreamRule rule);
+
+    void removeStream(StreamRule rule);
 
     /** Sets a flow's entries. Traffic moves in one step, and only after the meter exists. */
     void putIngress(

@@ -15,12 +15,20 @@ public sealed interface RuleId {
 
     record HopId(int boundaryPort, int routeLabel) implements RouteRuleId {}
 
+    /** The second entry of a stream's last hop, which takes its probes. */
+    record StreamHopId(int boundaryPort, int routeLabel) implements RuleId {}
+
+    record StreamId(int stream) implements RuleId {}
+
+    /** Takes packets from an access port to the entries of a flow that is not plain. */
+    record ClassifierId(FlowMatch match) implements RuleId {}
+
     record ExitCounterId(int boundaryPort, int routeLabel) implements RouteRuleId {}
 
     /** Meters the probes of one route that ends in this domain. */
     record ProbeLimitId(int boundaryPort, int routeLabel) implements RuleId {}
 
-    /** Samples the fragments that the host at one access port sends, for the controller. */
+    /** Samples the fragments that arrive at an access port in one VLAN, for the controller. */
     record FragmentSampleId(int switchPort) implements RuleId {}
 
     /** Samples the link tokens that arrive at access ports, for the controller. */

@@ -8,6 +8,7 @@ import io.bulkhead.client.Problem;
 import io.bulkhead.model.FlowOverlay;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.model.match.MatchConflicts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,7 +49,8 @@ final class PutValidation {
 
     /** A dry run does not know the earlier batches, so the overlay decides these errors. */
     private static boolean isConflict(Problem problem) {
-        return (problem.status() == 409 && "port".equals(problem.field())) || "diversity_group".equals(problem.field());
+        return (problem.status() == 409 && problem.field() != null && MatchConflicts.FIELDS.contains(problem.field()))
+                || "diversity_group".equals(problem.field());
     }
 
     private static @Nullable String findConflict(FlowOverlay overlay, FlowSpec spec) {

@@ -6,14 +6,18 @@ import io.bulkhead.controller.domain.ingress.IngressTable;
 import io.bulkhead.controller.domain.ingress.PathFailures;
 import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.transit.HopTable;
+import io.bulkhead.openflow.RuleId.ClassifierId;
 import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.RuleId.IngressId;
 import io.bulkhead.openflow.RuleId.SegmentId;
+import io.bulkhead.openflow.RuleId.StreamHopId;
+import io.bulkhead.openflow.RuleId.StreamId;
 import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.openflow.SwitchCapacity.RejectedRule;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,9 +67,19 @@ final class RejectedRules {
                 segmentLabels.add(segment.label());
             } else if (rule.id() instanceof HopId hop) {
                 hops.rejectHop(hop.routeLabel(), hop.boundaryPort(), rule.isModification(), nowNs);
+            } else if (rule.id() instanceof StreamHopId hop) {
+                hops.rejectHop(hop.routeLabel(), hop.boundaryPort(), rule.isModification(), nowNs);
             } else if (rule.id() instanceof IngressId ingress) {
                 withdrawIngress(ingress, rule);
+            } else if (rule.id() instanceof ClassifierId classifier) {
+                withdrawFlow(flows.findFlow(classifier.match()));
             }
+        }
+        if (rules.stream().anyMatch(rule -> rule.id() instanceof StreamId)) {
+            hops.rejectStreamHops(nowNs);
+            List.copyOf(flows.getFlows()).stream()
+                    .filter(flow -> context.streams.isRejected(flow.findDelivery()))
+                    .forEach(this::withdrawFlow);
         }
         context.legs.setRejectedSegments(switchNumber, segmentLabels);
         if (!segmentLabels.isEmpty()) {
@@ -74,6 +88,15 @@ final class RejectedRules {
             do {
                 failures.removeQueuedPaths(false);
             } while (failures.hasQueuedPaths());
+        }
+    }
+
+    /** The admission counts no classifier or stream, so a delay keeps the next search from repeating the attempt at once. */
+    private void withdrawFlow(@Nullable IngressFlow flow) {
+        if (flow != null) {
+            context.admission.startBackoff(flow, false);
+            failures.removeRejectedPaths(flow, flow.programmedPaths, false);
+            flow.adoptedEntryCount = flow.paths.size();
         }
     }
 
@@ -87,8 +110,8 @@ final class RejectedRules {
         if (rule.isModification() && !rule.isFull() && flow.replacedPaths.isEmpty()) {
             return;
         }
-        if (rule.isModification() || !rule.isFull()) {
-            context.admission.startBackoff(flow, rule.isFull());
+        if (rule.isModification() || !rule.isFull() || id.match().packets() != null) {
+            context.admission.startBackoff(flow, rule.isFull() && rule.isModification());
         }
         // A standby becomes active by a write to the active entry, so it cannot outlive that entry's rejection.
         failures.removeRejectedPaths(

@@ -3,6 +3,7 @@ package io.bulkhead.controller.region;
 import com.google.common.collect.Iterables;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.recovery.LaterEntries;
+import io.bulkhead.controller.parent.state.DirectionMatches;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.InheritedFlow;
@@ -226,11 +227,12 @@ final class InheritedFlows implements RouteTable.Listener {
                     ingress.getSpec().getSource());
             return null;
         }
-        Inheritance record = Inheritance.newBuilder()
-                .setReverse(ingress.getReverse())
-                .setDestinationIp(ingress.getDestinationIp())
-                .build();
-        flow = engine.requests.addInheritedFlow(ingress.getFlowKey(), ingress.getSpec(), record);
+        Inheritance.Builder record =
+                Inheritance.newBuilder().setReverse(ingress.getReverse()).setDestinationIp(ingress.getDestinationIp());
+        if (ingress.hasMatch()) {
+            record.setMatch(ingress.getMatch());
+        }
+        flow = engine.requests.addInheritedFlow(ingress.getFlowKey(), ingress.getSpec(), record.build());
         engine.recovery.onFlowAdded(flow, isAssigned);
         return flow;
     }
@@ -436,7 +438,7 @@ final class InheritedFlows implements RouteTable.Listener {
                 .setProtocolValue(request.getSpec().getProtocolValue())
                 .setPort(request.getSpec().getPort())
                 .setPriority(request.getSpec().getPriority());
-        return match;
+        return request.hasMatch() ? match.setMatch(request.getMatch()) : match;
     }
 
     private IngressStatus replacePaths(IngressStatus.Builder status, SurveyedFlow surveyed) {
@@ -451,12 +453,9 @@ final class InheritedFlows implements RouteTable.Listener {
     }
 
     private static Ingress.Builder createRequest(Flow flow) {
-        return Ingress.newBuilder()
-                .setFlowKey(flow.key)
+        return DirectionMatches.startIngress(flow)
                 .setRevision(flow.getRevision())
-                .setSpec(flow.getSpec())
-                .setDestinationIp(flow.destination.getIp())
-                .setReverse(flow.isReverse());
+                .setSpec(flow.getSpec());
     }
 
     /** Lists the unknown flows under the provisional keys of the same Hello, so that the parent keeps their hops. */

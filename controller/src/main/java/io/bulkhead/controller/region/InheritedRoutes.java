@@ -249,6 +249,9 @@ final class InheritedRoutes implements RouteTable.Listener {
             routeLegs.add(leg);
             // This appends the links and leg IDs, and takes the prefix of the one leg that can have it.
             record.mergeFrom(leg.route()).setEndpoint(hop.getEndpoint());
+            if (hop.hasStream()) {
+                record.setStream(hop.getStream());
+            }
         }
         return addRoute(
                 record.build(),
@@ -309,6 +312,9 @@ final class InheritedRoutes implements RouteTable.Listener {
         keptLegs.forEach(leg -> record.mergeFrom(leg.route()));
         if (keptLegs.stream().anyMatch(this::endsAtEndpoint)) {
             record.setEndpoint(route.record.getEndpoint());
+            if (route.record.hasStream()) {
+                record.setStream(route.record.getStream());
+            }
         }
         logRoute(replaceRoute(entry, record.build(), keptLegs, nowNs));
         return true;
@@ -386,7 +392,7 @@ final class InheritedRoutes implements RouteTable.Listener {
                         .setFlowBurstKbit(route.getFlowLimits().burstKbit())
                         .setRateKbps(route.getRateKbps());
                 if (endsAtEndpoint(leg)) {
-                    hop.setEndpoint(route.record.getEndpoint());
+                    route.setDelivery(hop);
                 }
                 visitor.accept(
                         hop,

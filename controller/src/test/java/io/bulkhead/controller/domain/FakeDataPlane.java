@@ -41,6 +41,7 @@ final class FakeDataPlane implements DataPlane {
     final Map<SegmentKey, SegmentRule> segments = new HashMap<>();
     final Map<RouteKey, HopRule> hops = new HashMap<>();
     final Map<FlowMatch, IngressRule> ingresses = new HashMap<>();
+    final Set<StreamRule> streams = new HashSet<>();
     final Set<RouteKey> exitCounters = new HashSet<>();
     final Set<PortKey> blockedPorts = new HashSet<>();
     final List<SentFrame> sentFrames = new ArrayList<>();
@@ -93,6 +94,16 @@ final class FakeDataPlane implements DataPlane {
     public void putIngress(
             FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
         ingresses.put(match, new IngressRule(queueClass, rateKbps, active, standby));
+    }
+
+    @Override
+    public void putStream(StreamRule rule) {
+        streams.add(rule);
+    }
+
+    @Override
+    public void removeStream(StreamRule rule) {
+        assertThat(streams.remove(rule)).isTrue();
     }
 
     @Override

@@ -12,13 +12,16 @@ import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.Site;
 import io.bulkhead.model.SwitchEntry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Builds the inventories of one network. An instance is used once. */
@@ -52,7 +55,7 @@ final class InventorySplitter {
                 addInteriorLink(link);
             }
         }
-        network.endpoints().forEach(this::addEndpoint);
+        addEndpoints();
         for (DomainEntry.Builder domain : parent.getDomainsBuilderList()) {
             domain.setContract(Contracts.computeDomainContract(domains.get(domain.getNumber())));
         }
@@ -147,13 +150,27 @@ final class InventorySplitter {
                 .addAllPrivateSrlgs(getSrlgNumbers(link, privateSrlgNumbers)));
     }
 
-    private void addEndpoint(Endpoint endpoint) {
+    private void addEndpoints() {
+        Function<Endpoint, Map.Entry<String, Integer>> getPort =
+                endpoint -> Map.entry(endpoint.switchId(), endpoint.port());
+        Map<Map.Entry<String, Integer>, List<String>> idsByPort = network.endpoints().stream()
+                .collect(Collectors.groupingBy(getPort, Collectors.mapping(Endpoint::id, Collectors.toList())));
+        network.endpoints()
+                .forEach(endpoint ->
+                        addEndpoint(endpoint, Objects.requireNonNull(idsByPort.get(getPort.apply(endpoint)))));
+    }
+
+    /** {@code idsOnPort} includes the endpoint's own. */
+    private void addEndpoint(Endpoint endpoint, List<String> idsOnPort) {
+        Lan lan = endpoint.lan();
         int number = parent.getEndpointsCount();
         parent.addEndpoints(EndpointEntry.newBuilder()
                 .setNumber(number)
                 .setId(endpoint.id())
                 .setDomain(getDomainNumber(endpoint.switchId()))
-                .setIp(endpoint.ip()));
+                .setIp(endpoint.ip())
+                .addAllPrefixes(lan.vlanId() == 0 ? lan.prefixes() : endpoint.listPrefixes())
+                .setPortGroup(idsOnPort.size() == 1 ? "" : Collections.min(idsOnPort)));
         getDomain(endpoint.switchId())
                 .addEndpoints(AccessPort.newBuilder()
                         .setNumber(number)
@@ -161,7 +178,12 @@ final class InventorySplitter {
                         .setSwitchNumber(getSwitchNumber(endpoint.switchId()))
                         .setSwitchPort(endpoint.port())
                         .setIp(endpoint.ip())
-                        .setMac(endpoint.mac()));
+                        .setMac(endpoint.mac())
+                        .addAllPrefixes(lan.prefixes())
+                        .setGatewayIp(lan.gatewayIp())
+                        .addAllHosts(lan.hosts())
+                        .setNextHopMac(lan.nextHopMac())
+                        .setVlanId(lan.vlanId()));
     }
 
     private static List<Integer> getSrlgNumbers(Link link, Map<String, Integer> numbers) {

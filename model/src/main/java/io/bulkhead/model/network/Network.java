@@ -1,9 +1,12 @@
 package io.bulkhead.model.network;
 
 import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.Prefix;
+import io.bulkhead.model.match.PrefixMap;
+import io.bulkhead.model.match.Prefixes;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +14,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 
 /**
- * A validated, immutable network. Every switch has a datapath ID, every link end a port, and every endpoint a port and
+ * A validated, immutable network. Every switch has a datapath ID, every link end a port, and every endpoint a port, and every host
  * a MAC address: those that the caller left {@link #UNASSIGNED} are assigned deterministically, in list order. Methods
  * that take an ID throw an {@link IllegalArgumentException} if there is no such element.
  */
@@ -214,7 +217,7 @@ public final class Network {
         for (Link link : links) {
             errors.runCheck("", () -> checkLink(link));
         }
-        Map<Integer, String> endpointsByIp = new HashMap<>();
+        PrefixMap<String> endpointsByIp = new PrefixMap<>();
         for (Endpoint endpoint : endpoints) {
             errors.runCheck("", () -> checkEndpoint(endpoint, endpointsByIp));
         }
@@ -230,13 +233,21 @@ public final class Network {
         link.srlgs().forEach(srlg -> IdIndex.checkSyntax(owner + ": srlgs", srlg));
     }
 
-    private void checkEndpoint(Endpoint endpoint, Map<Integer, String> endpointsByIp) {
+    /** An ingress switch knows a flow's destination only by its address, so no VLAN can repeat one. */
+    private void checkEndpoint(Endpoint endpoint, PrefixMap<String> endpointsByIp) {
         String owner = "endpoint " + endpoint.id();
         switchIndex.checkReference(owner, "switch", endpoint.switchId());
-        String other = endpointsByIp.putIfAbsent(endpoint.ip(), endpoint.id());
-        if (other != null) {
-            throw new IllegalArgumentException(
-                    owner + ": ip=\"" + Addresses.formatIp(endpoint.ip()) + "\" belongs to endpoint " + other);
+        for (Prefix prefix : endpoint.listPrefixes()) {
+            String other = endpointsByIp.findOwner(prefix);
+            if (other != null) {
+                String text = "\"" + Prefixes.formatPrefix(prefix) + "\"";
+                throw new IllegalArgumentException(owner
+                        + (endpoint.isLan()
+                                ? ": prefixes has " + text + ", which overlaps the addresses of endpoint "
+                                : ": ip=" + text + " belongs to endpoint ")
+                        + other);
+            }
+            endpointsByIp.putPrefix(prefix, endpoint.id());
         }
     }
 
@@ -247,9 +258,12 @@ public final class Network {
             ports.get(getSwitchIndex(link.a())).reserve("link " + link.id(), "a_port", link.portA());
             ports.get(getSwitchIndex(link.b())).reserve("link " + link.id(), "b_port", link.portB());
         }
+        Set<Map.Entry<String, Integer>> accessPorts = new HashSet<>();
         for (Endpoint endpoint : endpoints) {
-            ports.get(getSwitchIndex(endpoint.switchId()))
-                    .reserve("endpoint " + endpoint.id(), "port", endpoint.port());
+            if (accessPorts.add(Map.entry(endpoint.switchId(), endpoint.port()))) {
+                ports.get(getSwitchIndex(endpoint.switchId()))
+                        .reserve("endpoint " + endpoint.id(), "port", endpoint.port());
+            }
         }
         return ports;
     }
@@ -280,7 +294,9 @@ public final class Network {
 
     private Endpoint assignPortAndMac(Endpoint endpoint, List<NumberPool> ports) {
         int port = (int) ports.get(getSwitchIndex(endpoint.switchId())).assign(endpoint.port());
-        long mac = endpoint.mac() == UNASSIGNED ? MAC_PREFIX | Integer.toUnsignedLong(endpoint.ip()) : endpoint.mac();
-        return new Endpoint(endpoint.id(), endpoint.switchId(), endpoint.ip(), port, mac);
+        long mac = endpoint.mac() == UNASSIGNED && !endpoint.isLan()
+                ? MAC_PREFIX | Integer.toUnsignedLong(endpoint.ip())
+                : endpoint.mac();
+        return new Endpoint(endpoint.id(), endpoint.switchId(), endpoint.ip(), port, mac, endpoint.lan());
     }
 }

@@ -83,7 +83,7 @@ public final class NetworkFile {
         addAll(root.putArray("domains"), network.domains(), NetworkFile::formatDomain);
         addAll(root.putArray("switches"), network.switches(), NetworkFile::formatSwitch);
         addAll(root.putArray("links"), network.links(), (link, json) -> formatLink(link, isWorkload, json));
-        addAll(root.putArray("endpoints"), network.endpoints(), NetworkFile::formatEndpoint);
+        addAll(root.putArray("endpoints"), network.endpoints(), EndpointJson::formatEndpoint);
         if (network.auditLogMib() != 0) {
             root.put("audit_log_mib", network.auditLogMib());
         }
@@ -101,7 +101,7 @@ public final class NetworkFile {
         // Otherwise each reference to an invalid domain or switch would be reported too.
         boolean canCheckReferences = errors.isEmpty();
         List<Link> links = parseArray(fields, "links", link -> parseLink(link, isWorkload), errors);
-        List<Endpoint> endpoints = parseArray(fields, "endpoints", NetworkFile::parseEndpoint, errors);
+        List<Endpoint> endpoints = parseArray(fields, "endpoints", EndpointJson::parseEndpoint, errors);
         if (canCheckReferences && !errors.isEmpty()) {
             errors.runCheck("", () -> new Network(domains, switches, links, endpoints));
         }
@@ -186,17 +186,7 @@ public final class NetworkFile {
         return BigDecimal.valueOf(kbps).divide(BigDecimal.valueOf(1000));
     }
 
-    private static Endpoint parseEndpoint(JsonFields fields) {
-        fields.checkFieldNames("id", "switch", "ip", "port", "mac");
-        return new Endpoint(
-                fields.getString("id"),
-                fields.getString("switch"),
-                Addresses.parseIp(fields.getString("ip")),
-                parsePort(fields, "port"),
-                fields.has("mac") ? Addresses.parseMac(fields.getString("mac")) : Network.UNASSIGNED);
-    }
-
-    private static int parsePort(JsonFields fields, String name) {
+    static int parsePort(JsonFields fields, String name) {
         return fields.has(name) ? fields.getInt(name, 1, Integer.MAX_VALUE) : Network.UNASSIGNED;
     }
 
@@ -230,10 +220,5 @@ public final class NetworkFile {
         if (!link.srlgs().isEmpty()) {
             link.srlgs().forEach(json.putArray("srlgs")::add);
         }
-    }
-
-    private static void formatEndpoint(Endpoint endpoint, ObjectNode json) {
-        json.put("id", endpoint.id()).put("switch", endpoint.switchId()).put("ip", Addresses.formatIp(endpoint.ip()));
-        json.put("port", endpoint.port()).put("mac", Addresses.formatMac(endpoint.mac()));
     }
 }

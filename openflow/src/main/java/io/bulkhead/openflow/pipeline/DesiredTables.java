@@ -46,13 +46,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The flow entries and meters that one switch should have. Changes are staged until {@link #commit}. */
 public final class DesiredTables {
     // The key of an entry has its kind in the top bits. Ingress keys need all bits but the first.
     private static final long SEGMENT_KEYS = 0;
+    private static final long STREAM_KEYS = 1L << 58;
+    private static final long CLASSIFIER_KEYS = 1L << 59;
+    private static final long CLASSIFIED_INGRESS_KEYS = 1L << 60;
     private static final long HOP_KEYS = 1L << 61;
+    private static final long STREAM_HOP_BIT = 1L << 59;
     private static final long DORMANT_HOP_KEYS = HOP_KEYS | 1L << 60;
     private static final long EXIT_COUNTER_KEYS = 2L << 61;
     private static final long PROBE_LIMIT_KEYS = EXIT_COUNTER_KEYS | 1L << 60;
@@ -83,6 +88,7 @@ public final class DesiredTables {
     private final TableCapacity capacity;
     private final RateMeters rateMeters;
     private final InlineExits inlineExits;
+    private final Classifiers classifiers;
     private final Long2ObjectOpenHashMap<Rule> countedEntriesByMeter = new Long2ObjectOpenHashMap<>();
     private long nextSerialNumber;
 
@@ -90,6 +96,7 @@ public final class DesiredTables {
         this.layout = layout;
         pipeline = new Pipeline(layout);
         inlineExits = new InlineExits(layout);
+        classifiers = new Classifiers(layout, rules, CLASSIFIER_KEYS);
         List<byte[]> fixedEntries = new ArrayList<>();
         List<byte[]> fixedMeters = new ArrayList<>();
         pipeline.compileFixedState(fixedEntries::add, fixedMeters::add);
@@ -107,10 +114,10 @@ public final class DesiredTables {
         for (AccessPort endpoint : layout.getEndpoints()) {
             int port = endpoint.getSwitchPort();
             rules.stage(
-                    FRAGMENT_SAMPLE_KEYS | Integer.toUnsignedLong(port),
+                    FRAGMENT_SAMPLE_KEYS | (long) endpoint.getVlanId() << Integer.SIZE | Integer.toUnsignedLong(port),
                     new Rule(
                             new FragmentSampleId(port),
-                            Pipeline.compileFragmentSample(port),
+                            AccessEntries.compileFragmentSample(endpoint),
                             Meters.createFragmentMeter()));
         }
         if (!layout.getEndpoints().isEmpty()) {
@@ -172,11 +179,20 @@ public final class DesiredTables {
                         new HopId(boundaryPort, routeLabel),
                         pipeline.compileHop(boundaryPort, routeLabel, queueClass, start),
                         Meters.createRuleMeter(limit)));
+        if (start.endsAtStream()) {
+            rules.stage(
+                    getLabelKey(HOP_KEYS | STREAM_HOP_BIT, boundaryPort, routeLabel),
+                    new Rule(
+                            new RuleId.StreamHopId(boundaryPort, routeLabel),
+                            pipeline.compileStreamProbes(boundaryPort, routeLabel, queueClass, start),
+                            null));
+        }
     }
 
     public void removeHop(int boundaryPort, int routeLabel) {
         rules.stage(getLabelKey(DORMANT_HOP_KEYS, boundaryPort, routeLabel), null);
         rules.stage(getLabelKey(HOP_KEYS, boundaryPort, routeLabel), null);
+        rules.stage(getLabelKey(HOP_KEYS | STREAM_HOP_BIT, boundaryPort, routeLabel), null);
         rules.stage(getLabelKey(PROBE_LIMIT_KEYS, boundaryPort, routeLabel), null);
     }
 
@@ -213,6 +229,26 @@ public final class DesiredTables {
         rules.stage(getLabelKey(EXIT_COUNTER_KEYS, boundaryPort, routeLabel), null);
     }
 
+    public void putStream(DataPlane.StreamRule rule) {
+        byte[] entry = AccessEntries.compileStream(layout.getEndpoint(rule.endpoint()), rule.stream(), rule.header());
+        rules.stage(STREAM_KEYS | rule.stream(), new Rule(new RuleId.StreamId(rule.stream()), entry, null));
+    }
+
+    public void removeStream(int stream) {
+        rules.stage(STREAM_KEYS | stream, null);
+    }
+
+    /** Returns, in the order of their precedence, the matches that a datagram may have if {@code frame} is its first fragment. */
+    public List<FlowMatch> listFragmentMatches(int inPort, byte[] frame) {
+        int sourceIp = Frames.findSourceIp(frame);
+        AccessPort source = layout.findEndpointAt(inPort, sourceIp);
+        return source == null
+                ? List.of()
+                : Frames.decodeFirstFragment(frame, source).stream()
+                        .flatMap(plain -> Stream.concat(Stream.of(plain), classifiers.findFlows(plain, sourceIp)))
+                        .toList();
+    }
+
     /** Changes nothing. */
     public IngressRules compileIngress(
             FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
@@ -236,11 +272,13 @@ public final class DesiredTables {
     public void putIngress(IngressRules ingress) {
         rules.stage(ingress.key, ingress.active);
         rules.stage(ingress.key | STANDBY_BIT, ingress.standby);
+        classifiers.putFlow(((IngressId) ingress.active.id).match());
     }
 
     /** The standby entry is deleted first, so that the flow does not move to it. */
     public void removeIngress(FlowMatch match) {
         long key = getIngressKey(match);
+        classifiers.removeFlow(match);
         rules.stage(key | STANDBY_BIT, null);
         rules.stage(key, null);
     }
@@ -343,7 +381,7 @@ public final class DesiredTables {
     public static LongSet collectActiveVersions(List<byte[]> actualEntries) {
         LongSet versions = new LongOpenHashSet();
         for (byte[] entry : actualEntries) {
-            if (Pipeline.isActiveIngress(entry)) {
+            if (IngressMatches.isActiveIngress(entry)) {
                 versions.add(FlowMods.getCookie(entry));
             }
         }
@@ -482,8 +520,9 @@ public final class DesiredTables {
 
     /** An active entry precedes its standby, among the staged and the committed rules alike. */
     private void assignMeterId(long key, Rule rule) {
-        if (rule.isStandby()) {
-            rule.state.meterId = requireNonNull(rules.findCommitted(key & ~STANDBY_BIT)).state.meterId;
+        if (rule.isMetered() && rule.meter == null) {
+            long ownerKey = key & ~(rule.isStandby() ? STANDBY_BIT : STREAM_HOP_BIT);
+            rule.state.meterId = requireNonNull(rules.findCommitted(ownerKey)).state.meterId;
         } else if (rule.meter != null && rule.state.meterId == NO_METER) {
             rule.state.meterId = meterIds.allocate();
         }
@@ -540,8 +579,11 @@ public final class DesiredTables {
         }
     }
 
-    /** From the top: isSourcePort, 12 bits of source, 32 of IP, 16 of port, the protocol, and the standby bit. */
+    /** A plain flow's key has, from the top: isSourcePort, 12 bits of source, 32 of IP, 16 of port, the protocol, and the standby bit. */
     private long getIngressKey(FlowMatch match) {
+        if (match.packets() != null) {
+            return CLASSIFIED_INGRESS_KEYS | IngressMatches.computeTag(match) << 1;
+        }
         return INGRESS_KEYS
                 | (match.isSourcePort() ? 1L << 62 : 0)
                 | (long) layout.getEndpointIndex(match.sourceEndpoint()) << 50

@@ -61,7 +61,7 @@ public final class Difference {
         // Standbys go first, so that a flow does not move to one that is about to be deleted.
         unmatchedEntries.values().stream()
                 .filter(entry -> deletesSegments || !Pipeline.isSegment(entry))
-                .sorted(Comparator.comparing(Pipeline::isActiveIngress))
+                .sorted(Comparator.comparing(IngressMatches::isActiveIngress))
                 .forEach(entry -> changes.entryDeletions.add(FlowMods.createDeletion(entry)));
         for (long meterId : unmatchedMeters.keySet()) {
             changes.meterDeletions.add(MeterMods.createDeletion(meterId));

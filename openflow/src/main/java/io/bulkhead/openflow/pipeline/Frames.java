@@ -57,6 +57,8 @@ public final class Frames {
 
     private static final int SOURCE_ADDRESS_OFFSET = 6;
 
+    private static final int VLAN_ETHER_TYPE = 0x8100;
+    private static final int VLAN_TAG_LENGTH = 4;
     private static final int MIN_IP_HEADER_LENGTH = 20;
     private static final int FRAGMENT_OFFSET = HEADER_LENGTH + 6;
     private static final int SOURCE_IP_OFFSET = HEADER_LENGTH + 12;
@@ -155,17 +157,29 @@ public final class Frames {
                 : Optional.empty();
     }
 
+    /** Returns 0 if {@code received} is no IPv4 packet. */
+    static int findSourceIp(byte[] received) {
+        byte[] frame = removeVlanTag(received);
+        return hasEtherType(frame, Pipeline.IPV4, HEADER_LENGTH + MIN_IP_HEADER_LENGTH)
+                ? (int) Wire.readU32(frame, SOURCE_IP_OFFSET)
+                : 0;
+    }
+
+    /** The result lacks the MAC addresses too. */
+    private static byte[] removeVlanTag(byte[] frame) {
+        return hasEtherType(frame, VLAN_ETHER_TYPE, HEADER_LENGTH)
+                ? Arrays.copyOfRange(frame, VLAN_TAG_LENGTH, frame.length)
+                : frame;
+    }
+
     /**
-     * Returns the matches that the datagram would have had, by destination port and by source port, if {@code frame} is the
-     * first fragment of a UDP datagram from {@code source}.
+     * Returns the matches that the datagram would have had as a plain flow's, by destination port and by source port, if the IPv4
+     * packet {@code received} is the first fragment of a UDP datagram.
      */
-    public static List<FlowMatch> decodeFirstFragment(byte[] frame, AccessPort source) {
-        if (!hasEtherType(frame, Pipeline.IPV4, HEADER_LENGTH + MIN_IP_HEADER_LENGTH)) {
-            return List.of();
-        }
+    static List<FlowMatch> decodeFirstFragment(byte[] received, AccessPort source) {
+        byte[] frame = removeVlanTag(received);
         int portsOffset = HEADER_LENGTH + Integer.BYTES * (frame[HEADER_LENGTH] & 0xf);
         if ((Wire.readU16(frame, FRAGMENT_OFFSET) & FRAGMENT_MASK) != MORE_FRAGMENTS
-                || (int) Wire.readU32(frame, SOURCE_IP_OFFSET) != source.getIp()
                 || frame.length < portsOffset + Integer.BYTES) {
             return List.of();
         }

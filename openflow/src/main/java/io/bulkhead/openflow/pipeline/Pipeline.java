@@ -4,10 +4,13 @@ import static io.bulkhead.openflow.DataPlane.MIN_LABEL;
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
-import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.match.PacketMatches;
+import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
@@ -15,7 +18,9 @@ import io.bulkhead.openflow.wire.EntryWriter;
 import io.bulkhead.openflow.wire.Field;
 import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -26,47 +31,41 @@ final class Pipeline {
     /** Classifies by input port, and holds the flows of the access ports. */
     static final int PORT_TABLE = 0;
 
-    /** Admits routes at boundary ports. */
+    /** Admits routes at boundary ports, and holds the flows that have classifiers. */
     static final int HOP_TABLE = 1;
 
     /** Segment and endpoint labels. Only interior ports and admitted routes reach it. */
     static final int LABEL_TABLE = 2;
 
-    /** Counts and outputs what leaves the domain, and meters the probes of last hops. The metadata is the output port. */
-    private static final int EXIT_TABLE = 3;
+    /** Counts and outputs what leaves the domain, meters the probes of last hops, and finds the hosts of LANs. The metadata is the output port or the LAN. */
+    static final int EXIT_TABLE = 3;
 
     private static final int DORMANT_PRIORITY = 99;
-    private static final int DEFAULT_PRIORITY = 100;
-    private static final int OVERRIDE_PRIORITY = 101;
-    private static final int STANDBY_PRIORITY = 200;
-    private static final int ACTIVE_PRIORITY = 201;
+    static final int DEFAULT_PRIORITY = 100;
+    static final int OVERRIDE_PRIORITY = 101;
     private static final int FILTER_PRIORITY = 300;
 
     /** The first 20 bits of an LLC/SNAP header. */
     private static final int SNAP_LABEL = 0xaaaa0;
 
-    /** A packet can match one flow by its source port and another by its destination port, so priorities differ. */
-    private static final int SOURCE_PORT_PRIORITY_OFFSET = -2;
+    /** With an endpoint's number, which a shared port does not show: the cookie of a classifier or a stream. No version has this bit. */
+    static final long ENDPOINT_COOKIE = Long.MIN_VALUE;
 
-    static final int IPV4 = 0x0800;
-    private static final int ARP = 0x0806;
+    static final int IPV4 = PacketMatches.IPV4_ETHER_TYPE;
     private static final int MPLS = Frames.MPLS_ETHER_TYPE;
-    private static final int TCP = 6;
-    static final int UDP = 17;
-    private static final int ARP_REQUEST = 1;
-    private static final int ARP_REPLY = 2;
     private static final long GATEWAY_MAC = Frames.GATEWAY_MAC.getLong();
 
     private final SwitchLayout layout;
+    private final IngressMatches matches;
 
     Pipeline(SwitchLayout layout) {
         this.layout = layout;
+        matches = new IngressMatches(layout);
     }
 
-    static boolean isActiveIngress(byte[] entry) {
-        int priority = FlowMods.getPriority(entry);
-        return FlowMods.getTable(entry) == PORT_TABLE
-                && (priority == ACTIVE_PRIORITY || priority == ACTIVE_PRIORITY + SOURCE_PORT_PRIORITY_OFFSET);
+    /** An entry for the frames of a VLAN precedes the one that drops all other tagged frames. */
+    static int getAccessPriority(int priority, boolean isTagged) {
+        return isTagged ? FILTER_PRIORITY + priority : priority;
     }
 
     /** A dormant hop does not count: it carries no data, and has no rate. */
@@ -76,12 +75,21 @@ final class Pipeline {
 
     /** Requires a segment's exact match and priority, since an unknown segment outlives an audit during a takeover. */
     static boolean isSegment(byte[] entry) {
+        return isLabelEntry(entry, false);
+    }
+
+    static boolean isStream(byte[] entry) {
+        return Field.MPLS_LABEL.findValue(entry, FlowMods.MATCH_OFFSET) >= toLabel(DataPlane.FIRST_STREAM)
+                && isLabelEntry(entry, true);
+    }
+
+    private static boolean isLabelEntry(byte[] entry, boolean isBottom) {
         if (FlowMods.getTable(entry) != LABEL_TABLE) {
             return false;
         }
         int label = (int) Field.MPLS_LABEL.findValue(entry, FlowMods.MATCH_OFFSET);
         return Difference.getIdentity(entry)
-                .equals(Difference.getIdentity(matchLabel(label, false).drop()));
+                .equals(Difference.getIdentity(matchLabel(label, isBottom).drop()));
     }
 
     /** Compiles the entries and meters that depend only on the inventory. */
@@ -112,11 +120,11 @@ final class Pipeline {
                     .applyMeter(ageMeterId)
                     .drop());
         }
-        for (AccessPort endpoint : layout.getEndpoints()) {
-            entries.accept(compileArpResponder(endpoint));
-            entries.accept(
-                    deliver(matchLabel(toLabel(endpoint.getNumber()), true).popLabel(IPV4), endpoint));
-        }
+        Set<ByteString> identities = new HashSet<>();
+        layout.getEndpoints().stream()
+                .flatMap(endpoint -> new AccessEntries(layout).compileEndpoint(endpoint).stream())
+                .filter(entry -> identities.add(Difference.getIdentity(entry)))
+                .forEach(entries);
         // The probes of routes that end here, and link tokens.
         entries.accept(new EntryWriter(LABEL_TABLE, OVERRIDE_PRIORITY, 0)
                 .match(Field.ETH_TYPE, MPLS)
@@ -141,16 +149,6 @@ final class Pipeline {
         }
         return entry.setQueue(queueId == 0 ? Queues.getQueueId(QueueClasses.STANDARD) : queueId)
                 .goToTable(LABEL_TABLE);
-    }
-
-    /** A switch matches a fragment as having the ports 0, which no flow has. */
-    static byte[] compileFragmentSample(int accessPort) {
-        return matchPort(DEFAULT_PRIORITY, accessPort, IPV4)
-                .match(Field.IP_PROTO, UDP)
-                .match(Field.UDP_SRC, 0)
-                .match(Field.UDP_DST, 0)
-                .applyMeter(MeterIds.NO_METER)
-                .outputTo(EntryWriter.CONTROLLER_PORT);
     }
 
     /** Takes the link tokens that a wrong cable leads to an access port. The entries of other ports precede it. */
@@ -192,16 +190,28 @@ final class Pipeline {
     }
 
     byte[] compileHop(int boundaryPort, int routeLabel, int queueClass, LegStart start) {
-        return finishHop(
-                matchEntryPort(DEFAULT_PRIORITY, boundaryPort)
-                        .match(Field.ETH_TYPE, MPLS)
-                        .match(Field.MPLS_LABEL, routeLabel)
-                        .match(Field.MPLS_BOS, 1)
-                        .applyMeter(MeterIds.NO_METER),
-                boundaryPort,
-                routeLabel,
-                queueClass,
-                start);
+        EntryWriter entry = matchEntryPort(DEFAULT_PRIORITY, boundaryPort)
+                .match(Field.ETH_TYPE, MPLS)
+                .match(Field.MPLS_LABEL, routeLabel)
+                .match(Field.MPLS_BOS, 1)
+                .applyMeter(MeterIds.NO_METER);
+        return start.endsAtStream()
+                ? startLastLeg(relabelPacket(entry, routeLabel, queueClass, start), start)
+                : finishHop(entry, boundaryPort, routeLabel, queueClass, start);
+    }
+
+    /**
+     * Takes the probes from the last hop of a stream, whose data keeps its source address. They get the hop's address, so that a
+     * neighbour cannot give them that of another route.
+     */
+    byte[] compileStreamProbes(int boundaryPort, int routeLabel, int queueClass, LegStart start) {
+        EntryWriter entry = matchEntryPort(OVERRIDE_PRIORITY, boundaryPort)
+                .match(Field.ETH_TYPE, MPLS)
+                .match(Field.MPLS_LABEL, routeLabel)
+                .match(Field.MPLS_TC, Frames.PROBE_TRAFFIC_CLASS)
+                .match(Field.MPLS_BOS, 1)
+                .applyMeter(MeterIds.NO_METER);
+        return finishHop(entry, boundaryPort, routeLabel, queueClass, start);
     }
 
     /**
@@ -227,16 +237,21 @@ final class Pipeline {
     }
 
     private byte[] finishHop(EntryWriter entry, int boundaryPort, int routeLabel, int queueClass, LegStart start) {
-        entry.setLabelTtl(Frames.INITIAL_TTL);
-        selectQueue(entry, queueClass);
-        if (getBottomLabel(start) != routeLabel) {
-            entry.setField(Field.MPLS_LABEL, getBottomLabel(start));
-        }
+        relabelPacket(entry, routeLabel, queueClass, start);
         if (start.routeLabel() != NO_LABEL) {
             return startLeg(entry, start);
         }
         // On the last hop, the next table separates probes from data, and knows their route by its address.
-        entry.setField(Field.ETH_SRC, Frames.encodeHopAddress(boundaryPort, routeLabel));
+        return startLastLeg(entry.setField(Field.ETH_SRC, Frames.encodeHopAddress(boundaryPort, routeLabel)), start);
+    }
+
+    private static EntryWriter relabelPacket(EntryWriter entry, int routeLabel, int queueClass, LegStart start) {
+        entry.setLabelTtl(Frames.INITIAL_TTL);
+        selectQueue(entry, queueClass);
+        return getBottomLabel(start) == routeLabel ? entry : entry.setField(Field.MPLS_LABEL, getBottomLabel(start));
+    }
+
+    private byte[] startLastLeg(EntryWriter entry, LegStart start) {
         return endsHere(start)
                 ? entry.goToTable(LABEL_TABLE)
                 : pushSegment(entry, start).writeMetadata(start.outPort()).goToTable(EXIT_TABLE);
@@ -266,23 +281,14 @@ final class Pipeline {
     }
 
     private EntryWriter startIngress(FlowMatch match, boolean isActive, long cookie) {
-        AccessPort source = layout.getEndpoint(match.sourceEndpoint());
-        boolean isUdp = match.protocol() == IpProtocol.UDP;
-        return new EntryWriter(PORT_TABLE, getIngressPriority(match, isActive), cookie)
-                .match(Field.IN_PORT, source.getSwitchPort())
-                .match(Field.ETH_TYPE, IPV4)
-                .match(Field.IP_PROTO, isUdp ? UDP : TCP)
-                .match(Field.IPV4_SRC, source.getIp())
-                .match(Field.IPV4_DST, match.destinationIp())
-                .match(getPortField(match), match.port())
-                .applyMeter(MeterIds.NO_METER);
+        return matches.startEntry(match, isActive, cookie).applyMeter(MeterIds.NO_METER);
     }
 
     byte[] compileIngress(FlowMatch match, boolean isActive, int queueClass, IngressEntry path) {
         EntryWriter entry = startIngress(match, isActive, path.version());
         LegStart start = path.start();
         if (endsHere(start)) {
-            return deliver(entry, layout.getEndpoint(start.endpoint()));
+            return deliverLocally(entry, match, layout.getEndpoint(start.endpoint()));
         }
         pushBottomLabel(entry, start);
         selectQueue(entry, queueClass);
@@ -327,18 +333,6 @@ final class Pipeline {
     private static void selectQueue(EntryWriter entry, int queueClass) {
         int queueId = Queues.getQueueId(queueClass);
         entry.setField(Field.ETH_DST, Queues.getMac(queueId)).setQueue(queueId);
-    }
-
-    static int getIngressPriority(FlowMatch match, boolean isActive) {
-        return (isActive ? ACTIVE_PRIORITY : STANDBY_PRIORITY)
-                + (match.isSourcePort() ? SOURCE_PORT_PRIORITY_OFFSET : 0);
-    }
-
-    private static Field getPortField(FlowMatch match) {
-        if (match.protocol() == IpProtocol.UDP) {
-            return match.isSourcePort() ? Field.UDP_SRC : Field.UDP_DST;
-        }
-        return match.isSourcePort() ? Field.TCP_SRC : Field.TCP_DST;
     }
 
     private void compileBoundaryPort(int port, int index, Consumer<byte[]> entries, Consumer<byte[]> meters) {
@@ -394,21 +388,6 @@ final class Pipeline {
         }
     }
 
-    /** OpenFlow 1.3 cannot copy fields, but a reply for one fixed address to one known host has only constants. */
-    private static byte[] compileArpResponder(AccessPort endpoint) {
-        return matchPort(DEFAULT_PRIORITY, endpoint.getSwitchPort(), ARP)
-                .match(Field.ARP_OP, ARP_REQUEST)
-                .match(Field.ARP_TPA, Frames.GATEWAY_IP.getInt())
-                .setField(Field.ETH_SRC, GATEWAY_MAC)
-                .setField(Field.ETH_DST, endpoint.getMac())
-                .setField(Field.ARP_OP, ARP_REPLY)
-                .setField(Field.ARP_SHA, GATEWAY_MAC)
-                .setField(Field.ARP_SPA, Frames.GATEWAY_IP.getInt())
-                .setField(Field.ARP_THA, endpoint.getMac())
-                .setField(Field.ARP_TPA, endpoint.getIp())
-                .outputTo(EntryWriter.IN_PORT);
-    }
-
     private byte[] startLeg(EntryWriter entry, LegStart start) {
         return forward(pushSegment(entry, start), start.outPort());
     }
@@ -423,14 +402,22 @@ final class Pipeline {
                 : entry.writeMetadata(outPort).goToTable(EXIT_TABLE);
     }
 
-    private static byte[] deliver(EntryWriter entry, AccessPort endpoint) {
-        return entry.setField(Field.ETH_SRC, GATEWAY_MAC)
-                .setField(Field.ETH_DST, endpoint.getMac())
-                .outputTo(endpoint.getSwitchPort());
+    private byte[] deliverLocally(EntryWriter entry, FlowMatch match, AccessPort destination) {
+        boolean isFromSamePort = layout.hasEndpointAt(match.sourceEndpoint(), destination.getSwitchPort());
+        EthernetHeader header = match.findStreamHeader();
+        return header == null
+                ? AccessEntries.deliverPacket(entry, destination, isFromSamePort)
+                : AccessEntries.writeStreamHeader(entry, destination, header)
+                        .outputTo(AccessEntries.getOutPort(destination, isFromSamePort));
     }
 
     private boolean endsHere(LegStart start) {
-        return start.routeLabel() == NO_LABEL && layout.hasEndpointAt(start.endpoint(), start.outPort());
+        return start.routeLabel() == NO_LABEL && layout.isAccessPort(start.outPort());
+    }
+
+    /** Takes the number of a stream too. */
+    static EntryWriter matchEndpointLabel(int endpoint, long cookie) {
+        return matchLabel(toLabel(endpoint), true, cookie);
     }
 
     private static EntryWriter matchPort(int priority, int port, int etherType) {
@@ -440,7 +427,11 @@ final class Pipeline {
     }
 
     private static EntryWriter matchLabel(int label, boolean isBottom) {
-        return new EntryWriter(LABEL_TABLE, DEFAULT_PRIORITY, 0)
+        return matchLabel(label, isBottom, 0);
+    }
+
+    private static EntryWriter matchLabel(int label, boolean isBottom, long cookie) {
+        return new EntryWriter(LABEL_TABLE, DEFAULT_PRIORITY, cookie)
                 .match(Field.ETH_TYPE, MPLS)
                 .match(Field.MPLS_LABEL, label)
                 .match(Field.MPLS_BOS, isBottom ? 1 : 0);

@@ -18,7 +18,7 @@ final class Rule {
         /** Increases with each new key of a switch. */
         long serialNumber;
 
-        /** A standby entry has the ID of the active entry's meter. */
+        /** A standby entry has the ID of the active entry's meter, and a stream's hop one ID for both entries. */
         int meterId = MeterIds.NO_METER;
 
         /** The packets that an exit counter's meter misses: probes, which are packet-outs, and {@link InlineExits}. */
@@ -79,11 +79,16 @@ final class Rule {
     boolean isOptional() {
         return id instanceof RuleId.InteriorPortId port
                 ? port.queueId() != 0
-                : !(id instanceof RuleId.SegmentId || id instanceof RuleId.HopId || id instanceof RuleId.IngressId);
+                : !(id instanceof RuleId.SegmentId
+                        || id instanceof RuleId.HopId
+                        || id instanceof RuleId.StreamHopId
+                        || id instanceof RuleId.StreamId
+                        || id instanceof RuleId.ClassifierId
+                        || id instanceof RuleId.IngressId);
     }
 
     boolean isMetered() {
-        return meter != null || isStandby();
+        return meter != null || isStandby() || id instanceof RuleId.StreamHopId;
     }
 
     boolean lacksMeterId() {

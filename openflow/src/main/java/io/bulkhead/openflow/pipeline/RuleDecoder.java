@@ -2,12 +2,18 @@ package io.bulkhead.openflow.pipeline;
 
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Longs;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
-import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.EthernetHeader;
+import io.bulkhead.model.PacketMatch;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.QueueModel;
+import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.HopRule;
@@ -16,6 +22,7 @@ import io.bulkhead.openflow.DataPlane.IngressRule;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.openflow.DataPlane.SegmentRule;
 import io.bulkhead.openflow.DataPlane.SwitchRules;
+import io.bulkhead.openflow.wire.EntryWriter;
 import io.bulkhead.openflow.wire.Field;
 import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MalformedMessageException;
@@ -33,18 +40,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFFlowMod;
 import org.projectfloodlight.openflow.protocol.action.OFAction;
 import org.projectfloodlight.openflow.protocol.action.OFActionOutput;
 import org.projectfloodlight.openflow.protocol.action.OFActionPopMpls;
+import org.projectfloodlight.openflow.protocol.action.OFActionPopVlan;
 import org.projectfloodlight.openflow.protocol.action.OFActionPushMpls;
 import org.projectfloodlight.openflow.protocol.action.OFActionSetField;
 import org.projectfloodlight.openflow.protocol.action.OFActionSetQueue;
 import org.projectfloodlight.openflow.protocol.instruction.OFInstruction;
 import org.projectfloodlight.openflow.protocol.instruction.OFInstructionApplyActions;
 import org.projectfloodlight.openflow.protocol.instruction.OFInstructionWriteMetadata;
+import org.projectfloodlight.openflow.protocol.oxm.OFOxmEthDst;
 import org.projectfloodlight.openflow.protocol.oxm.OFOxmMplsLabel;
 import org.projectfloodlight.openflow.protocol.oxm.OFOxmTunnelId;
+import org.projectfloodlight.openflow.protocol.oxm.OFOxmVlanPcp;
+import org.projectfloodlight.openflow.protocol.oxm.OFOxmVlanVid;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,13 +77,18 @@ final class RuleDecoder {
         /** The state at each output that has a tunnel ID, which is then the version of that copy. */
         final List<Actions> copies = new ArrayList<>(0);
 
+        /** As far as the actions write it. */
+        final EthernetHeader.Builder header = EthernetHeader.newBuilder();
+
         long tunnelId;
+        long metadata;
 
         private Actions(Actions state) {
             labels.addAll(state.labels);
             queueClass = state.queueClass;
             outPort = state.outPort;
             tunnelId = state.tunnelId;
+            header.mergeFrom(state.header.build());
         }
 
         /** {@code matchedLabels} is the stack before, as far as it matters. */
@@ -81,12 +98,28 @@ final class RuleDecoder {
                 if (instruction instanceof OFInstructionApplyActions apply) {
                     apply.getActions().forEach(this::applyAction);
                 } else if (instruction instanceof OFInstructionWriteMetadata write) {
-                    outPort = (int) write.getMetadata().getValue();
+                    metadata = write.getMetadata().getValue();
+                    outPort = (int) metadata;
                 }
             }
         }
 
+        private void applyToHeader(OFAction action) {
+            if (action instanceof OFActionPopMpls pop) {
+                header.setEtherType(pop.getEthertype().getValue());
+            } else if (action instanceof OFActionPopVlan) {
+                header.clearVlanId().clearPcp();
+            } else if (action instanceof OFActionSetField set && set.getField() instanceof OFOxmEthDst mac) {
+                header.setDestinationMac(mac.getValue().getLong());
+            } else if (action instanceof OFActionSetField set && set.getField() instanceof OFOxmVlanVid vlan) {
+                header.setVlanId(vlan.getValue().getVlan());
+            } else if (action instanceof OFActionSetField set && set.getField() instanceof OFOxmVlanPcp pcp) {
+                header.setPcp(pcp.getValue().getValue());
+            }
+        }
+
         private void applyAction(OFAction action) {
+            applyToHeader(action);
             if (action instanceof OFActionPushMpls) {
                 labels.add(NO_LABEL);
             } else if (action instanceof OFActionSetField set
@@ -116,6 +149,10 @@ final class RuleDecoder {
     }
 
     private final SwitchLayout layout;
+    private final IngressMatches matches;
+    private final List<DataPlane.StreamRule> streams = new ArrayList<>();
+    private final ListMultimap<Long, byte[]> classifiersByTag = LinkedListMultimap.create();
+    private final ListMultimap<Long, byte[]> entriesByTag = ArrayListMultimap.create();
     private final Long2LongMap ratesByMeter = new Long2LongOpenHashMap();
     private final List<SegmentRule> segments = new ArrayList<>();
     private final IntSet blockedPorts = new IntOpenHashSet();
@@ -125,6 +162,7 @@ final class RuleDecoder {
 
     RuleDecoder(SwitchLayout layout, List<byte[]> meters) {
         this.layout = layout;
+        matches = new IngressMatches(layout);
         meters.forEach(meter -> ratesByMeter.put(MeterMods.getMeterId(meter), MeterMods.findRate(meter)));
     }
 
@@ -137,10 +175,14 @@ final class RuleDecoder {
         for (byte[] entry : entries) {
             decodeUnlessForeign(() -> addEntry(entry));
         }
+        Multimaps.asMap(classifiersByTag).forEach((tag, classifiers) -> {
+            FlowMatch match = matches.decodeClassifiers(tag, classifiers);
+            entriesByTag.get(tag).forEach(entry -> addIngressEntry(match, entry));
+        });
         List<IngressRule> ingresses = new ArrayList<>();
         activeEntries.forEach(
                 (match, active) -> decodeUnlessForeign(() -> ingresses.add(createIngressRule(match, active))));
-        return new SwitchRules(segments, hops, ingresses, blockedPorts);
+        return new SwitchRules(segments, hops, ingresses, streams, blockedPorts);
     }
 
     /** An entry with an extension that cannot be decoded is not the pipeline's. The synchronization replaces or deletes it. */
@@ -157,7 +199,6 @@ final class RuleDecoder {
         int label = findValue(Field.MPLS_LABEL, entry);
         boolean hasLabel = label >= DataPlane.MIN_LABEL && label <= DataPlane.MAX_LABEL;
         BoundaryPort boundaryPort = layout.findBoundaryPortAt(inPort);
-        AccessPort source = layout.findEndpointAt(inPort);
         if (hasLabel && Pipeline.isSegment(entry)) {
             Actions actions = new Actions(entry, NO_LABEL);
             segments.add(new SegmentRule(label, actions.getLabel(0), actions.outPort));
@@ -169,26 +210,34 @@ final class RuleDecoder {
                     actions.queueClass,
                     QueueModel.computeReservedKbps(getMeteredRateKbps(entry)),
                     createStart(actions)));
-        } else if (source != null && FlowMods.getTable(entry) == Pipeline.PORT_TABLE) {
-            addIngressEntry(source, entry);
+        } else if (hasLabel && Pipeline.isStream(entry)) {
+            addStream(Pipeline.toEndpoint(label), entry);
+        } else if (IngressMatches.isClassifier(entry)) {
+            classifiersByTag.put(new Actions(entry).metadata, entry);
+        } else if (IngressMatches.findTag(entry) >= 0) {
+            entriesByTag.put(IngressMatches.findTag(entry), entry);
+        } else if (layout.isAccessPort(inPort)) {
+            addIngressEntry(matches.decodePlainEntry(entry), entry);
         } else if (Wire.haveEqualBodies(entry, Pipeline.compileInteriorPort(inPort, 0, true))) {
             blockedPorts.add(inPort);
         }
     }
 
-    private void addIngressEntry(AccessPort source, byte[] entry) {
-        IpProtocol protocol = findValue(Field.IP_PROTO, entry) == Pipeline.UDP ? IpProtocol.UDP : IpProtocol.TCP;
-        int sourcePort = Math.max(findValue(Field.UDP_SRC, entry), findValue(Field.TCP_SRC, entry));
-        int destinationPort = Math.max(findValue(Field.UDP_DST, entry), findValue(Field.TCP_DST, entry));
-        FlowMatch match = new FlowMatch(
-                source.getNumber(),
-                findValue(Field.IPV4_DST, entry),
-                protocol,
-                Math.max(sourcePort, destinationPort),
-                sourcePort >= 0);
-        boolean isActive = Pipeline.isActiveIngress(entry);
-        if (match.port() >= 0 && FlowMods.getPriority(entry) == Pipeline.getIngressPriority(match, isActive)) {
-            (isActive ? activeEntries : standbyEntries).put(match, entry);
+    private void addIngressEntry(@Nullable FlowMatch match, byte[] entry) {
+        if (match != null) {
+            (IngressMatches.isActiveIngress(entry) ? activeEntries : standbyEntries).put(match, entry);
+        }
+    }
+
+    private void addStream(int stream, byte[] entry) {
+        Actions actions = new Actions(entry);
+        int endpoint = (int) FlowMods.getCookie(entry);
+        EthernetHeader header = (actions.header.getEtherType() == Pipeline.IPV4
+                        ? actions.header.clearVlanId()
+                        : actions.header)
+                .build();
+        if (layout.hasEndpointAt(endpoint, actions.outPort) && PacketMatches.isValidStreamHeader(header)) {
+            streams.add(new DataPlane.StreamRule(stream, endpoint, header));
         }
     }
 
@@ -196,15 +245,15 @@ final class RuleDecoder {
         Actions actions = new Actions(active);
         List<IngressEntry> entries = new ArrayList<>();
         if (actions.copies.isEmpty()) {
-            entries.add(new IngressEntry(FlowMods.getCookie(active), createStart(actions)));
+            entries.add(new IngressEntry(FlowMods.getCookie(active), createStart(match, actions)));
         }
         for (Actions copy : actions.copies) {
-            entries.add(new IngressEntry(copy.tunnelId, createStart(copy), !entries.isEmpty()));
+            entries.add(new IngressEntry(copy.tunnelId, createStart(match, copy), !entries.isEmpty()));
         }
         byte[] standby = standbyEntries.get(match);
         // An interrupted switchover leaves one path in both entries.
         if (standby != null && entries.size() == 1 && FlowMods.getCookie(standby) != FlowMods.getCookie(active)) {
-            entries.add(new IngressEntry(FlowMods.getCookie(standby), createStart(new Actions(standby))));
+            entries.add(new IngressEntry(FlowMods.getCookie(standby), createStart(match, new Actions(standby))));
         }
         return new IngressRule(
                 match,
@@ -213,10 +262,36 @@ final class RuleDecoder {
                 entries);
     }
 
-    private LegStart createStart(Actions actions) {
-        AccessPort destination = layout.findEndpointAt(actions.outPort);
-        int endpoint = destination == null ? Pipeline.toEndpoint(actions.getLabel(0)) : destination.getNumber();
-        return new LegStart(actions.getLabel(0), endpoint, actions.getLabel(1), actions.outPort);
+    private static LegStart createStart(Actions actions) {
+        return new LegStart(
+                actions.getLabel(0), Pipeline.toEndpoint(actions.getLabel(0)), actions.getLabel(1), actions.outPort);
+    }
+
+    /** A flow that stays on this switch has no label that names its destination. */
+    private LegStart createStart(FlowMatch match, Actions actions) {
+        PacketMatch packets = match.packets();
+        int port = actions.outPort == EntryWriter.IN_PORT
+                ? layout.getEndpoint(match.sourceEndpoint()).getSwitchPort()
+                : actions.outPort;
+        AccessPort destination;
+        if ((port & AccessEntries.LAN_METADATA) != 0) {
+            destination = layout.findEndpoint((int) (port & (AccessEntries.LAN_METADATA - 1)));
+        } else if (packets != null && match.findStreamHeader() != null) {
+            // It makes no difference to the packets which endpoint this is, if there are several.
+            destination = layout.listEndpointsAt(port).stream()
+                    .filter(endpoint -> packets.hasEthernet() || endpoint.getVlanId() == actions.header.getVlanId())
+                    .findFirst()
+                    .orElse(null);
+        } else {
+            destination = layout.findEndpointAt(
+                    port,
+                    packets == null
+                            ? match.destinationIp()
+                            : packets.getDestinations(0).getAddress());
+        }
+        return destination == null
+                ? createStart(actions)
+                : new LegStart(NO_LABEL, destination.getNumber(), NO_LABEL, destination.getSwitchPort());
     }
 
     private long getMeteredRateKbps(byte[] entry) {

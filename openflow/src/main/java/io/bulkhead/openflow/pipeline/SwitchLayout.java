@@ -2,11 +2,14 @@ package io.bulkhead.openflow.pipeline;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.model.match.Prefixes;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -29,7 +32,7 @@ public final class SwitchLayout {
     private final Int2ObjectMap<BoundaryPort> boundaryPortsByNumber = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<BoundaryPort> boundaryPortsBySwitchPort = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<AccessPort> endpointsByNumber = new Int2ObjectLinkedOpenHashMap<>();
-    private final Int2ObjectMap<AccessPort> endpointsBySwitchPort = new Int2ObjectOpenHashMap<>();
+    private final ListMultimap<Integer, AccessPort> endpointsBySwitchPort = ArrayListMultimap.create(16, 1);
     private final Int2IntMap endpointIndexes = new Int2IntOpenHashMap();
 
     private SwitchLayout(SwitchEntry entry) {
@@ -54,7 +57,9 @@ public final class SwitchLayout {
         }
         for (AccessPort endpoint : inventory.getEndpointsList()) {
             SwitchLayout layout = layouts.get(endpoint.getSwitchNumber());
-            layout.ports.add(endpoint.getSwitchPort());
+            if (!layout.isAccessPort(endpoint.getSwitchPort())) {
+                layout.ports.add(endpoint.getSwitchPort());
+            }
             layout.endpointsByNumber.put(endpoint.getNumber(), endpoint);
             layout.endpointsBySwitchPort.put(endpoint.getSwitchPort(), endpoint);
             layout.endpointIndexes.put(endpoint.getNumber(), layout.endpointIndexes.size());
@@ -86,8 +91,25 @@ public final class SwitchLayout {
         return boundaryPortsBySwitchPort.get(switchPort);
     }
 
-    public @Nullable AccessPort findEndpointAt(int switchPort) {
+    public boolean isAccessPort(int switchPort) {
+        return endpointsBySwitchPort.containsKey(switchPort);
+    }
+
+    List<AccessPort> listEndpointsAt(int switchPort) {
         return endpointsBySwitchPort.get(switchPort);
+    }
+
+    /** Returns the endpoint on {@code switchPort} that has the address {@code ip}. */
+    @Nullable
+    AccessPort findEndpointAt(int switchPort, int ip) {
+        return listEndpointsAt(switchPort).stream()
+                .filter(endpoint -> Prefixes.containsIp(Prefixes.listPrefixes(endpoint), ip))
+                .findFirst()
+                .orElse(null);
+    }
+
+    boolean isPortShared(AccessPort endpoint) {
+        return listEndpointsAt(endpoint.getSwitchPort()).size() > 1;
     }
 
     IntList getInteriorPorts() {
@@ -100,6 +122,11 @@ public final class SwitchLayout {
 
     Collection<AccessPort> getEndpoints() {
         return endpointsByNumber.values();
+    }
+
+    @Nullable
+    AccessPort findEndpoint(int number) {
+        return endpointsByNumber.get(number);
     }
 
     AccessPort getEndpoint(int number) {

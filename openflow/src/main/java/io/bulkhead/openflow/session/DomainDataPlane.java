@@ -174,6 +174,16 @@ final class DomainDataPlane implements DataPlane {
     }
 
     @Override
+    public void putStream(StreamRule rule) {
+        editTables(getEndpointSwitch(rule.endpoint())).putStream(rule);
+    }
+
+    @Override
+    public void removeStream(StreamRule rule) {
+        editTables(getEndpointSwitch(rule.endpoint())).removeStream(rule.stream());
+    }
+
+    @Override
     public void putIngress(
             FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
         editTables(getIngressSwitch(match)).putIngress(match, queueClass, rateKbps, active, standby);
@@ -377,9 +387,13 @@ final class DomainDataPlane implements DataPlane {
     }
 
     private int getIngressSwitch(FlowMatch match) {
-        AccessPort source = endpoints.get(match.sourceEndpoint());
-        checkArgument(source != null, "endpoint %s is not in this domain", match.sourceEndpoint());
-        return source.getSwitchNumber();
+        return getEndpointSwitch(match.sourceEndpoint());
+    }
+
+    private int getEndpointSwitch(int number) {
+        AccessPort endpoint = endpoints.get(number);
+        checkArgument(endpoint != null, "endpoint %s is not in this domain", number);
+        return endpoint.getSwitchNumber();
     }
 
     private DesiredTables editBoundaryTables(int boundaryPort) {

@@ -94,7 +94,7 @@ final class ManagedSwitch implements SessionHandler {
         this.switchNumber = layout.getEntry().getNumber();
         this.tables = tables;
         this.term = term;
-        this.monitor = new SwitchMonitor(layout, term.listener(), term.onProbe());
+        this.monitor = new SwitchMonitor(layout, tables, term.listener(), term.onProbe());
         this.counterReader = new CounterReader(tables, term.listener());
         this.meterReader = new MeterReader(counterReader::hasLiveCounters);
         this.ingressMeterReader = new IngressMeterReader(switchNumber, tables, term.listener());

@@ -1,11 +1,11 @@
 package io.bulkhead.openflow.session;
 
-import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.PortCounters;
 import io.bulkhead.openflow.RuleId.HopId;
+import io.bulkhead.openflow.pipeline.DesiredTables;
 import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.wire.PacketMessages;
@@ -32,6 +32,7 @@ final class SwitchMonitor {
     private static final int MAX_ECHO_TICKS = SwitchDriver.toTicks(500);
 
     private final SwitchLayout layout;
+    private final DesiredTables tables;
     private final DataPlane.Listener listener;
     private final Consumer<HopId> onProbe;
 
@@ -49,8 +50,9 @@ final class SwitchMonitor {
     /** By port. Linking the first lambda takes milliseconds, which a failure must not wait for. */
     private final Int2ObjectMap<Consumer<byte[]>> echoHandlers = new Int2ObjectOpenHashMap<>();
 
-    SwitchMonitor(SwitchLayout layout, DataPlane.Listener listener, Consumer<HopId> onProbe) {
+    SwitchMonitor(SwitchLayout layout, DesiredTables tables, DataPlane.Listener listener, Consumer<HopId> onProbe) {
         this.layout = layout;
+        this.tables = tables;
         this.listener = listener;
         for (int port : layout.getPorts()) {
             echoHandlers.put(port, reply -> onEchoReply(port));
@@ -143,8 +145,7 @@ final class SwitchMonitor {
             if (Wire.getType(entries) != Wire.MULTIPART_REPLY) {
                 return;
             }
-            entryCount[0] +=
-                    TableStatistics.sumPacketCounts(entries, port -> port == -1 || layout.findEndpointAt(port) != null);
+            entryCount[0] += TableStatistics.sumPacketCounts(entries, port -> port == -1 || layout.isAccessPort(port));
             if (Wire.isLastPart(entries)) {
                 session.sendQuery(Requests.TABLE_COUNTER_READ, tables -> {
                     long missCount = Wire.getType(tables) == Wire.MULTIPART_REPLY
@@ -175,12 +176,9 @@ final class SwitchMonitor {
             }
             return;
         }
-        AccessPort source = layout.findEndpointAt(PacketMessages.getInPort(packetIn));
-        if (source != null) {
-            List<FlowMatch> matches = Frames.decodeFirstFragment(frame, source);
-            if (!matches.isEmpty()) {
-                listener.onFragmentDropped(matches);
-            }
+        List<FlowMatch> matches = tables.listFragmentMatches(PacketMessages.getInPort(packetIn), frame);
+        if (!matches.isEmpty()) {
+            listener.onFragmentDropped(matches);
         }
         BoundaryPort port = layout.findBoundaryPortAt(PacketMessages.getInPort(packetIn));
         if (port != null) {

@@ -6,12 +6,17 @@ import static io.bulkhead.openflow.wire.Instructions.GOTO_TABLE;
 import static io.bulkhead.openflow.wire.Instructions.METER;
 import static io.bulkhead.openflow.wire.Instructions.OUTPUT;
 import static io.bulkhead.openflow.wire.Instructions.POP_MPLS;
+import static io.bulkhead.openflow.wire.Instructions.POP_VLAN;
 import static io.bulkhead.openflow.wire.Instructions.PUSH_MPLS;
+import static io.bulkhead.openflow.wire.Instructions.PUSH_VLAN;
 import static io.bulkhead.openflow.wire.Instructions.SET_FIELD;
 import static io.bulkhead.openflow.wire.Instructions.SET_MPLS_TTL;
 import static io.bulkhead.openflow.wire.Instructions.SET_QUEUE;
 import static io.bulkhead.openflow.wire.Instructions.WHOLE_FRAME;
 import static io.bulkhead.openflow.wire.Instructions.WRITE_METADATA;
+
+import io.bulkhead.model.Prefix;
+import io.bulkhead.model.match.Prefixes;
 
 /**
  * Writes the flow-mod that adds an entry: first the match fields in ascending order, then the instructions in their
@@ -21,10 +26,13 @@ public final class EntryWriter {
     public static final int IN_PORT = 0xfffffff8;
     public static final int CONTROLLER_PORT = 0xfffffffd;
 
+    /** Accompanies the ID in the field {@link Field#VLAN_VID}. */
+    public static final int VLAN_PRESENT = 0x1000;
+
     private static final int MAX_LENGTH = 256;
     private static final int NO_OFFSET = -1;
     private static final int MPLS_ETHER_TYPE = 0x8847;
-    private static final int VLAN_PRESENT = 0x1000;
+    private static final int VLAN_ETHER_TYPE = 0x8100;
 
     private final MessageWriter writer;
 
@@ -51,6 +59,18 @@ public final class EntryWriter {
         return this;
     }
 
+    public EntryWriter matchVlan(int vlanId) {
+        return match(Field.VLAN_VID, VLAN_PRESENT | vlanId);
+    }
+
+    public EntryWriter matchPrefix(Field field, Prefix prefix) {
+        if (prefix.getLength() == Integer.SIZE) {
+            return match(field, prefix.getAddress());
+        }
+        field.writeMaskedTo(writer, prefix.getAddress(), Prefixes.getMask(prefix));
+        return this;
+    }
+
     public EntryWriter applyMeter(long meterId) {
         startInstruction(METER, 8).writeU32(meterId);
         return this;
@@ -64,6 +84,17 @@ public final class EntryWriter {
 
     public EntryWriter popLabel(int payloadEtherType) {
         startAction(POP_MPLS, 8).writeU16(payloadEtherType).padToAlignment();
+        return this;
+    }
+
+    /** The new tag has priority 0. */
+    public EntryWriter pushVlan(int vlanId) {
+        startAction(PUSH_VLAN, 8).writeU16(VLAN_ETHER_TYPE).padToAlignment();
+        return setField(Field.VLAN_VID, VLAN_PRESENT | vlanId);
+    }
+
+    public EntryWriter popVlan() {
+        startAction(POP_VLAN, 8).padToAlignment();
         return this;
     }
 

@@ -1,5 +1,7 @@
 package io.bulkhead.openflow.wire;
 
+import io.bulkhead.model.Prefix;
+import io.bulkhead.model.match.Prefixes;
 import java.util.Arrays;
 
 /** The fields of the OpenFlow basic class that the pipeline matches or sets, in ascending order of their numbers. */
@@ -10,6 +12,7 @@ public enum Field {
     ETH_SRC(4, 6),
     ETH_TYPE(5, 2),
     VLAN_VID(6, 2, 13),
+    VLAN_PCP(7, 1, 3),
     IP_PROTO(10, 1),
     IPV4_SRC(11, 4),
     IPV4_DST(12, 4),
@@ -102,11 +105,26 @@ public enum Field {
 
     /** Returns this field's exact value in the match at {@code matchOffset}, or -1 if it has none. */
     public long findValue(byte[] message, int matchOffset) {
+        int offset = findValueOffset(message, matchOffset, header);
+        return offset < 0 ? -1 : readValue(message, offset);
+    }
+
+    /** Returns the addresses that this field has in the match at {@code matchOffset}: all, if it is absent. */
+    public Prefix readPrefix(byte[] message, int matchOffset) {
+        int offset = findValueOffset(message, matchOffset, (header | MASK_FLAG) + length);
+        if (offset >= 0) {
+            return Prefixes.create(
+                    (int) readValue(message, offset), Long.bitCount(readValue(message, offset + length)));
+        }
+        long address = findValue(message, matchOffset);
+        return address < 0 ? Prefix.getDefaultInstance() : Prefixes.fromIp((int) address);
+    }
+
+    private static int findValueOffset(byte[] message, int matchOffset, long fieldHeader) {
         int end = matchOffset + readMatchLength(message, matchOffset);
         for (int offset = matchOffset + HEADER_LENGTH; offset < end; offset += readFieldLength(message, offset, end)) {
-            if (readFieldLength(message, offset, end) == HEADER_LENGTH + length
-                    && Wire.readU32(message, offset) == header) {
-                return readValue(message, offset + HEADER_LENGTH);
+            if (readFieldLength(message, offset, end) > HEADER_LENGTH && Wire.readU32(message, offset) == fieldHeader) {
+                return offset + HEADER_LENGTH;
             }
         }
         return -1;

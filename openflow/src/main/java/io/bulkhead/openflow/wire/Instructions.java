@@ -19,6 +19,8 @@ final class Instructions {
     static final int OUTPUT = 0;
     static final int SET_MPLS_TTL = 15;
     static final int DEC_MPLS_TTL = 16;
+    static final int PUSH_VLAN = 17;
+    static final int POP_VLAN = 18;
     static final int PUSH_MPLS = 19;
     static final int POP_MPLS = 20;
     static final int SET_QUEUE = 21;
@@ -90,9 +92,9 @@ final class Instructions {
                 byte[] field = Field.readNormalized(action, BODY_OFFSET, action.length);
                 writer.writeBytes(field, 0, field.length);
             }
-            case DEC_MPLS_TTL -> {}
+            case DEC_MPLS_TTL, POP_VLAN -> {}
             case SET_MPLS_TTL -> writer.writeBytes(action, BODY_OFFSET, 1);
-            case PUSH_MPLS, POP_MPLS -> writer.writeBytes(action, BODY_OFFSET, Short.BYTES);
+            case PUSH_VLAN, PUSH_MPLS, POP_MPLS -> writer.writeBytes(action, BODY_OFFSET, Short.BYTES);
             default -> writer.writeBytes(action, BODY_OFFSET, action.length - BODY_OFFSET);
         }
         writer.padToAlignment().closeStructure(start);

@@ -1,6 +1,8 @@
 package io.bulkhead.softswitch.pipeline;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Map;
+import java.util.Objects;
 import org.projectfloodlight.openflow.protocol.OFBadActionCode;
 import org.projectfloodlight.openflow.types.OFPort;
 
@@ -9,14 +11,18 @@ import org.projectfloodlight.openflow.types.OFPort;
  * its opcode, and the rest is its argument. Opcodes ascend in the order in which an action set executes.
  */
 final class Actions {
-    static final int POP_MPLS = 1;
-    static final int PUSH_MPLS = 2;
-    static final int DECREMENT_MPLS_TTL = 3;
-    static final int SET_MPLS_TTL = 4;
-    static final int SET_MPLS_LABEL = 5;
-    static final int SET_MPLS_TC = 6;
+    static final int POP_VLAN = 1;
+    static final int POP_MPLS = 2;
+    static final int PUSH_MPLS = 3;
+    static final int PUSH_VLAN = 4;
+    static final int DECREMENT_MPLS_TTL = 5;
+    static final int SET_MPLS_TTL = 6;
+    static final int SET_MPLS_LABEL = 7;
+    static final int SET_MPLS_TC = 8;
+    static final int SET_VLAN_VID = 9;
+    static final int SET_VLAN_PCP = 10;
     /** The first of one opcode for each HeaderField. */
-    static final int SET_HEADER_FIELD = 7;
+    static final int SET_HEADER_FIELD = 11;
 
     /** A tunnel ID is too long for one element, so its upper half precedes its lower half. */
     static final int SET_TUNNEL_ID_HIGH = 27;
@@ -33,6 +39,8 @@ final class Actions {
     private static final int OFPAT_OUTPUT = 0;
     private static final int OFPAT_SET_MPLS_TTL = 15;
     private static final int OFPAT_DEC_MPLS_TTL = 16;
+    private static final int OFPAT_PUSH_VLAN = 17;
+    private static final int OFPAT_POP_VLAN = 18;
     private static final int OFPAT_PUSH_MPLS = 19;
     private static final int OFPAT_POP_MPLS = 20;
     private static final int OFPAT_SET_QUEUE = 21;
@@ -44,6 +52,15 @@ final class Actions {
 
     private static final int OPCODE_SHIFT = 56;
     private static final HeaderField[] HEADER_FIELDS = HeaderField.values();
+    private static final Map<Oxm, Integer> BIT_FIELD_OPCODES = Map.of(
+            Oxm.MPLS_LABEL,
+            SET_MPLS_LABEL,
+            Oxm.MPLS_TC,
+            SET_MPLS_TC,
+            Oxm.VLAN_VID,
+            SET_VLAN_VID,
+            Oxm.VLAN_PCP,
+            SET_VLAN_PCP);
 
     private Actions() {}
 
@@ -99,7 +116,9 @@ final class Actions {
             case OFPAT_SET_FIELD ->
                 compileSetField(message, argumentOffset, offset + Bytes.readU16(message, offset + 2));
             case OFPAT_SET_QUEUE -> compileSetQueue(Bytes.readU32(message, argumentOffset));
-            case OFPAT_PUSH_MPLS -> compilePush(Bytes.readU16(message, argumentOffset));
+            case OFPAT_PUSH_VLAN -> compilePush(PUSH_VLAN, Bytes.readU16(message, argumentOffset));
+            case OFPAT_POP_VLAN -> encode(POP_VLAN, 0);
+            case OFPAT_PUSH_MPLS -> compilePush(PUSH_MPLS, Bytes.readU16(message, argumentOffset));
             case OFPAT_POP_MPLS -> encode(POP_MPLS, Bytes.readU16(message, argumentOffset));
             case OFPAT_SET_MPLS_TTL -> encode(SET_MPLS_TTL, Bytes.readU8(message, argumentOffset));
             case OFPAT_DEC_MPLS_TTL -> encode(DECREMENT_MPLS_TTL, 0);
@@ -133,18 +152,17 @@ final class Actions {
         return encode(SET_QUEUE, queueId);
     }
 
-    private static long compilePush(int ethType) throws OpenFlowException {
-        if (ethType != Frame.ETH_TYPE_MPLS && ethType != Frame.ETH_TYPE_MPLS_MULTICAST) {
+    private static long compilePush(int opcode, int ethType) throws OpenFlowException {
+        if (!(opcode == PUSH_VLAN ? Frame.isVlanType(ethType) : Frame.isMplsType(ethType))) {
             throw new OpenFlowException(OFBadActionCode.BAD_ARGUMENT);
         }
-        return encode(PUSH_MPLS, ethType);
+        return encode(opcode, ethType);
     }
 
     private static long compileSetField(byte[] message, int offset, int endOffset) throws OpenFlowException {
         int header = Bytes.readInt(message, offset);
         Oxm oxm = Oxm.findField(header);
-        if (oxm == null
-                || (oxm.headerField == null && oxm != Oxm.MPLS_LABEL && oxm != Oxm.MPLS_TC && oxm != Oxm.TUNNEL_ID)) {
+        if (oxm == null || (oxm.headerField == null && !BIT_FIELD_OPCODES.containsKey(oxm) && oxm != Oxm.TUNNEL_ID)) {
             throw new OpenFlowException(OFBadActionCode.BAD_SET_TYPE);
         }
         if (Oxm.isMasked(header)) {
@@ -161,11 +179,10 @@ final class Actions {
         if (oxm == Oxm.TUNNEL_ID) {
             return encode(SET_TUNNEL_ID_HIGH, value >>> Integer.SIZE);
         }
-        boolean isLabel = oxm == Oxm.MPLS_LABEL;
-        if (value > (isLabel ? Field.MPLS_LABEL : Field.MPLS_TC).maxValue) {
+        if (value > Objects.requireNonNull(oxm.keyField).maxValue) {
             throw new OpenFlowException(OFBadActionCode.BAD_SET_ARGUMENT);
         }
-        return encode(isLabel ? SET_MPLS_LABEL : SET_MPLS_TC, value);
+        return encode(Objects.requireNonNull(BIT_FIELD_OPCODES.get(oxm)), value);
     }
 
     private static long encodeSetField(HeaderField field, long value) {

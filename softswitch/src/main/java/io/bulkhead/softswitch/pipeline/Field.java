@@ -15,6 +15,7 @@ enum Field {
     IPV4_DST(2, 0, 32),
     ETH_SRC(3, 0, 48),
     METADATA(4, 0, 64),
+    VLAN_PCP(5, 61, 3),
     VLAN_VID(5, 48, 13),
     ARP_OP(5, 32, 16),
     TRANSPORT_SRC(5, 16, 16),

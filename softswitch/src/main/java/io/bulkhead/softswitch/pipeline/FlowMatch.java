@@ -78,10 +78,10 @@ final class FlowMatch {
     private void checkPrerequisites() throws OpenFlowException {
         long ethType = Field.ETH_TYPE.getValue(key);
         long protocol = Field.IP_PROTO.getValue(key);
-        boolean isMpls = ethType == Frame.ETH_TYPE_MPLS || ethType == Frame.ETH_TYPE_MPLS_MULTICAST;
         long forbiddenFields = (ethType == Frame.ETH_TYPE_IPV4 ? 0 : IPV4_FIELDS)
                 | (ethType == Frame.ETH_TYPE_ARP ? 0 : ARP_FIELDS)
-                | (isMpls ? 0 : MPLS_FIELDS)
+                | ((Field.VLAN_VID.getValue(key) & Frame.VLAN_PRESENT) != 0 ? 0 : toSet(Oxm.VLAN_PCP))
+                | (Frame.isMplsType((int) ethType) ? 0 : MPLS_FIELDS)
                 | (protocol == Frame.PROTOCOL_TCP ? 0 : TCP_FIELDS)
                 | (protocol == Frame.PROTOCOL_UDP ? 0 : UDP_FIELDS);
         if ((presentFields & forbiddenFields) != 0) {

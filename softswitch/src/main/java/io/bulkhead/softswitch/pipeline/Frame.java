@@ -18,15 +18,17 @@ public final class Frame {
 
     public static final int ETH_TYPE_IPV4 = 0x0800;
     public static final int ETH_TYPE_MPLS = 0x8847;
-    static final int ETH_TYPE_MPLS_MULTICAST = 0x8848;
     static final int ETH_TYPE_ARP = 0x0806;
     static final int PROTOCOL_TCP = 6;
     static final int PROTOCOL_UDP = 17;
+    static final int VLAN_PRESENT = 0x1000;
 
+    private static final int ETH_TYPE_MPLS_MULTICAST = 0x8848;
     private static final int ETH_TYPE_VLAN = 0x8100;
     private static final int ETH_TYPE_SERVICE_VLAN = 0x88a8;
     private static final int VLAN_TAG_LENGTH = 4;
-    private static final int VLAN_PRESENT = 0x1000;
+    private static final int VLAN_ID_MASK = 0x0fff;
+    private static final int VLAN_PCP_SHIFT = 13;
     private static final int ETH_TYPE_OFFSET = 12;
     private static final int LABEL_LENGTH = 4;
     private static final int HEADROOM = 3 * LABEL_LENGTH;
@@ -168,36 +170,46 @@ public final class Frame {
         return key;
     }
 
+    static boolean isVlanType(int ethType) {
+        return ethType == ETH_TYPE_VLAN || ethType == ETH_TYPE_SERVICE_VLAN;
+    }
+
+    static boolean isMplsType(int ethType) {
+        return ethType == ETH_TYPE_MPLS || ethType == ETH_TYPE_MPLS_MULTICAST;
+    }
+
+    /** As on Open vSwitch, the key describes what follows the first VLAN tag. */
     private void extractKey() {
-        long ethType = getEthType();
+        int tagLength = getTagLength();
+        int ethType = getShort(ETH_TYPE_OFFSET + tagLength);
+        int payload = ETHERNET_HEADER_LENGTH + tagLength;
         key[0] = (long) inPort << 32;
-        key[1] = ethType << 48 | getAddress(0);
+        key[1] = (long) ethType << 48 | getAddress(0);
         key[2] = 0;
         key[3] = getAddress(6);
         key[4] = metadata;
         key[5] = 0;
-        if (hasLabel()) {
-            key[0] |= getInt(ETHERNET_HEADER_LENGTH) & 0xFFFF_FF00L;
-        } else if (hasIpv4Header()) {
-            extractIpv4Fields();
+        if (tagLength != 0) {
+            // The bit that marks the tag as present replaces the drop eligibility.
+            key[5] = (long) (getShort(ETHERNET_HEADER_LENGTH) | VLAN_PRESENT) << Field.VLAN_VID.shift;
+        }
+        if (isMplsType(ethType) && getLength() >= payload + LABEL_LENGTH) {
+            key[0] |= getInt(payload) & 0xFFFF_FF00L;
+        } else if (ethType == ETH_TYPE_IPV4 && getLength() >= payload + IPV4_HEADER_LENGTH) {
+            extractIpv4Fields(payload);
         } else if (hasArpPacket()) {
             key[2] = readField(HeaderField.ARP_SPA) << 32 | readField(HeaderField.ARP_TPA);
-            key[5] = readField(HeaderField.ARP_OP) << 32;
-        } else if (hasVlanTag()) {
-            // Unlike the specification, the key has no field of the tagged payload.
-            key[5] = (long) (VLAN_PRESENT | (getShort(ETHERNET_HEADER_LENGTH) & (VLAN_PRESENT - 1)))
-                    << Field.VLAN_VID.shift;
+            key[5] |= readField(HeaderField.ARP_OP) << 32;
         }
     }
 
-    private boolean hasVlanTag() {
-        int ethType = getEthType();
-        return (ethType == ETH_TYPE_VLAN || ethType == ETH_TYPE_SERVICE_VLAN)
-                && getLength() >= ETHERNET_HEADER_LENGTH + VLAN_TAG_LENGTH;
+    private int getTagLength() {
+        return isVlanType(getEthType()) && getLength() >= ETHERNET_HEADER_LENGTH + VLAN_TAG_LENGTH
+                ? VLAN_TAG_LENGTH
+                : 0;
     }
 
-    private void extractIpv4Fields() {
-        int header = ETHERNET_HEADER_LENGTH;
+    private void extractIpv4Fields(int header) {
         int protocol = getByte(header + 9);
         key[0] |= protocol;
         key[2] = (long) getInt(header + 12) << 32 | Integer.toUnsignedLong(getInt(header + 16));
@@ -205,7 +217,7 @@ public final class Frame {
         // As on Open vSwitch, even the first fragment has the ports 0.
         boolean isWhole = (getShort(header + 6) & 0x3FFF) == 0;
         if ((protocol == PROTOCOL_TCP || protocol == PROTOCOL_UDP) && isWhole && transport + 4 <= getLength()) {
-            key[5] = Integer.toUnsignedLong(getInt(transport));
+            key[5] |= Integer.toUnsignedLong(getInt(transport));
         }
     }
 
@@ -217,12 +229,6 @@ public final class Frame {
         } else {
             label = BOTTOM_OF_STACK | (hasIpv4Header() ? getByte(ETHERNET_HEADER_LENGTH + 8) : 0);
         }
-        if (start < LABEL_LENGTH) {
-            byte[] grown = new byte[HEADROOM + buffer.length];
-            System.arraycopy(buffer, 0, grown, HEADROOM, buffer.length);
-            buffer = grown;
-            start += HEADROOM;
-        }
         moveEthernetHeader(-LABEL_LENGTH, ethType);
         setInt(ETHERNET_HEADER_LENGTH, label);
     }
@@ -230,6 +236,36 @@ public final class Frame {
     void popLabel(int ethType) {
         if (hasLabel()) {
             moveEthernetHeader(LABEL_LENGTH, ethType);
+        }
+    }
+
+    /** The new tag starts as a copy of the one below it. */
+    void pushVlanTag(int ethType) {
+        int control = getTagLength() == 0 ? 0 : getShort(ETHERNET_HEADER_LENGTH);
+        int payloadType = getEthType();
+        moveEthernetHeader(-VLAN_TAG_LENGTH, ethType);
+        setInt(ETHERNET_HEADER_LENGTH, control << Short.SIZE | payloadType);
+    }
+
+    void popVlanTag() {
+        if (getTagLength() != 0) {
+            moveEthernetHeader(VLAN_TAG_LENGTH, getShort(ETH_TYPE_OFFSET + VLAN_TAG_LENGTH));
+        }
+    }
+
+    void setVlanId(int vlanId) {
+        setTagBits(vlanId, VLAN_ID_MASK);
+    }
+
+    void setVlanPriority(int priority) {
+        setTagBits(priority << VLAN_PCP_SHIFT, -1 << VLAN_PCP_SHIFT);
+    }
+
+    private void setTagBits(int bits, int mask) {
+        if (getTagLength() != 0) {
+            int control = (getShort(ETHERNET_HEADER_LENGTH) & ~mask) | (bits & mask);
+            SHORTS.set(buffer, start + ETHERNET_HEADER_LENGTH, (short) control);
+            isKeyStale = true;
         }
     }
 
@@ -256,8 +292,9 @@ public final class Frame {
     /** Writes the low bytes of {@code value}, if the frame has the field. */
     void writeField(HeaderField field, long value) {
         if (field.offset < ETHERNET_HEADER_LENGTH || hasArpPacket()) {
+            int offset = getOffset(field);
             for (int index = 0; index < field.length; index++) {
-                buffer[start + field.offset + index] = (byte) (value >>> (Byte.SIZE * (field.length - 1 - index)));
+                buffer[start + offset + index] = (byte) (value >>> (Byte.SIZE * (field.length - 1 - index)));
             }
             isKeyStale = true;
         }
@@ -265,13 +302,24 @@ public final class Frame {
 
     private long readField(HeaderField field) {
         long value = 0;
+        int offset = getOffset(field);
         for (int index = 0; index < field.length; index++) {
-            value = value << Byte.SIZE | getByte(field.offset + index);
+            value = value << Byte.SIZE | getByte(offset + index);
         }
         return value;
     }
 
+    private int getOffset(HeaderField field) {
+        return field.offset < ETHERNET_HEADER_LENGTH ? field.offset : field.offset + getTagLength();
+    }
+
     private void moveEthernetHeader(int distance, int ethType) {
+        if (start + distance < 0) {
+            byte[] grown = new byte[HEADROOM + buffer.length];
+            System.arraycopy(buffer, 0, grown, HEADROOM, buffer.length);
+            buffer = grown;
+            start += HEADROOM;
+        }
         System.arraycopy(buffer, start, buffer, start + distance, ETH_TYPE_OFFSET);
         start += distance;
         SHORTS.set(buffer, start + ETH_TYPE_OFFSET, (short) ethType);
@@ -279,9 +327,7 @@ public final class Frame {
     }
 
     private boolean hasLabel() {
-        int ethType = getEthType();
-        return (ethType == ETH_TYPE_MPLS || ethType == ETH_TYPE_MPLS_MULTICAST)
-                && getLength() >= ETHERNET_HEADER_LENGTH + LABEL_LENGTH;
+        return isMplsType(getEthType()) && getLength() >= ETHERNET_HEADER_LENGTH + LABEL_LENGTH;
     }
 
     private boolean hasIpv4Header() {
@@ -289,7 +335,9 @@ public final class Frame {
     }
 
     private boolean hasArpPacket() {
-        return getEthType() == ETH_TYPE_ARP && getLength() >= ETHERNET_HEADER_LENGTH + ARP_LENGTH;
+        int tagLength = getTagLength();
+        return getShort(ETH_TYPE_OFFSET + tagLength) == ETH_TYPE_ARP
+                && getLength() >= ETHERNET_HEADER_LENGTH + tagLength + ARP_LENGTH;
     }
 
     private long getAddress(int offset) {

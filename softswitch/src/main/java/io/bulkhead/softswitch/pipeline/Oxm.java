@@ -10,6 +10,7 @@ enum Oxm {
     ETH_SRC(4, 6, Field.ETH_SRC, HeaderField.ETH_SRC),
     ETH_TYPE(5, 2, Field.ETH_TYPE, null),
     VLAN_VID(6, 2, Field.VLAN_VID, null),
+    VLAN_PCP(7, 1, Field.VLAN_PCP, null),
     IP_PROTO(10, 1, Field.IP_PROTO, null),
     IPV4_SRC(11, 4, Field.IPV4_SRC, null),
     IPV4_DST(12, 4, Field.IPV4_DST, null),

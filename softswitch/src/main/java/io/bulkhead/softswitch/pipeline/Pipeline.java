@@ -166,6 +166,10 @@ public final class Pipeline {
                     frame.setTunnelId((long) argument << Integer.SIZE | Integer.toUnsignedLong((int) actions[++index]));
                     context.onTunnelIdSet(frame);
                 }
+                case Actions.POP_VLAN -> frame.popVlanTag();
+                case Actions.PUSH_VLAN -> frame.pushVlanTag(argument);
+                case Actions.SET_VLAN_VID -> frame.setVlanId(argument);
+                case Actions.SET_VLAN_PCP -> frame.setVlanPriority(argument);
                 case Actions.SET_QUEUE -> frame.setQueueId(argument);
                 case Actions.DECREMENT_MPLS_TTL -> {
                     if (!frame.decrementLabelTtl()) {

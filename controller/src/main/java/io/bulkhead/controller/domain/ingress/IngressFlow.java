@@ -4,7 +4,9 @@ import com.google.common.base.Preconditions;
 import io.bulkhead.controller.domain.RetiringPath;
 import io.bulkhead.controller.domain.StoredIngress;
 import io.bulkhead.controller.domain.allocation.RoutingQueue;
+import io.bulkhead.controller.domain.state.StreamTable.Delivery;
 import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.Refusal;
@@ -56,8 +58,8 @@ public final class IngressFlow {
     final FlowMatch match;
     public final AccessPort source;
 
-    /** Null if the destination is in another domain. */
-    public final @Nullable AccessPort destination;
+    /** Null if the destination is in another domain. A stream's match does not name it, so an adopted one may get another. */
+    public @Nullable AccessPort destination;
 
     public final List<RetiringPath> retiringPaths = new ArrayList<>(0);
 
@@ -205,6 +207,14 @@ public final class IngressFlow {
 
     boolean isWithinOneSwitch() {
         return destination != null && destination.getSwitchNumber() == getIngressSwitch();
+    }
+
+    /** Returns null unless the flow is a stream to another switch of this domain. */
+    public @Nullable Delivery findDelivery() {
+        EthernetHeader header = destination == null ? null : match.findStreamHeader();
+        return destination == null || header == null || isWithinOneSwitch()
+                ? null
+                : new Delivery(destination.getNumber(), header);
     }
 
     /** Returns whether the flow has lost every path, as opposed to never having had one. */

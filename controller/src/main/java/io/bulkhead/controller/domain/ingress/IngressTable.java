@@ -9,6 +9,7 @@ import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.controller.domain.state.LegTable;
 import io.bulkhead.controller.domain.state.StoreTables;
+import io.bulkhead.controller.domain.state.StreamTable;
 import io.bulkhead.controller.domain.state.UpdatePipeline;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
@@ -51,6 +52,7 @@ public final class IngressTable {
     private final UpdatePipeline pipeline;
     private final DataPlane dataPlane;
     private final LegTable legs;
+    private final StreamTable streams;
 
     private final StatusReporter statuses;
     private final PathResources resources;
@@ -68,6 +70,7 @@ public final class IngressTable {
         pipeline = context.pipeline;
         dataPlane = context.dataPlane;
         legs = context.legs;
+        streams = context.streams;
 
         statuses = new StatusReporter(context, this::markDirty);
         this.resources = resources;
@@ -128,23 +131,24 @@ public final class IngressTable {
 
     /** Adds a flow to which no Ingress has been applied yet. */
     IngressFlow createFlow(Ingress ingress, AccessPort source) {
-        Ingress request = Ingress.newBuilder()
+        Ingress.Builder request = Ingress.newBuilder()
                 .setFlowKey(ingress.getFlowKey())
                 .setSpec(ingress.getSpec())
                 .setDestinationIp(ingress.getDestinationIp())
-                .setReverse(ingress.getReverse())
-                .build();
-        return addFlow(request, source);
+                .setReverse(ingress.getReverse());
+        return addFlow((ingress.hasMatch() ? request.setMatch(ingress.getMatch()) : request).build(), source);
     }
 
     private IngressFlow addFlow(Ingress request, AccessPort source) {
         FlowSpec spec = request.getSpec();
-        FlowMatch match = new FlowMatch(
-                source.getNumber(),
-                request.getDestinationIp(),
-                spec.getProtocol(),
-                spec.getPort(),
-                request.getReverse());
+        FlowMatch match = request.hasMatch()
+                ? new FlowMatch(source.getNumber(), request.getMatch())
+                : new FlowMatch(
+                        source.getNumber(),
+                        request.getDestinationIp(),
+                        spec.getProtocol(),
+                        spec.getPort(),
+                        request.getReverse());
         // The parent gives a match to one flow at a time, so an earlier owner is obsolete.
         IngressFlow earlierOwner = flowsByMatch.get(match);
         if (earlierOwner != null) {
@@ -154,6 +158,7 @@ public final class IngressTable {
         IngressFlow flow = new IngressFlow(request, match, source, destination);
         flows.put(flow.key, flow);
         flowsByMatch.put(match, flow);
+        streams.acquire(flow.findDelivery());
         getSwitchFlows(flow.getIngressSwitch()).put(flow.key, flow);
         return flow;
     }
@@ -175,6 +180,7 @@ public final class IngressTable {
     private void deleteFlow(IngressFlow flow) {
         deleteKey(flow);
         flowsByMatch.remove(flow.match);
+        streams.release(flow.findDelivery());
         flow.isRemoved = true;
         withdrawPaths(flow);
         pipeline.markAwaited();
@@ -214,12 +220,30 @@ public final class IngressTable {
         flow.epoch = request.getEpoch();
         flow.receivedEpoch = request.getEpoch();
         flow.pathsRevision = assignment.getPathsRevision();
+        setDestination(flow, interior.findEndpoint(request.getSpec().getDestination()));
         if (flow.pathsRevision == request.getRevision()) {
             flow.paths.forEach(
                     path -> resources.raiseBandwidth(path, request.getSpec().getBandwidthKbps()));
         }
         putEntries(flow);
         markChanged(flow);
+    }
+
+    /** An adopted stream's entry may be that of a predecessor with another receiver. */
+    private void setDestination(IngressFlow flow, @Nullable AccessPort destination) {
+        AccessPort adopted = flow.destination;
+        if (adopted != null
+                && (destination == null
+                        || destination.getSwitchNumber() != adopted.getSwitchNumber()
+                        || destination.getSwitchPort() != adopted.getSwitchPort())) {
+            withdrawPaths(flow);
+            flow.pathsRevision = 0;
+            flow.setProgrammedPaths(List.of(), flow.programmedQueueClass);
+            dataPlane.removeIngress(flow.match);
+        }
+        streams.release(flow.findDelivery());
+        flow.destination = destination;
+        streams.acquire(flow.findDelivery());
     }
 
     void withdrawPaths(IngressFlow flow) {
@@ -384,7 +408,10 @@ public final class IngressTable {
     private IngressEntry createEntry(IngressFlow flow, FlowPath path, boolean isDuplicate) {
         int endpoint = flow.destination == null ? 0 : flow.destination.getNumber();
         return new IngressEntry(
-                path.version, legs.createStart(path.installedLeg, path.getRouteLabel(), endpoint), isDuplicate);
+                path.version,
+                streams.redirectLeg(
+                        legs.createStart(path.installedLeg, path.getRouteLabel(), endpoint), flow.findDelivery()),
+                isDuplicate);
     }
 
     /** Adds every flow's status, for a Hello. */

@@ -3,8 +3,10 @@ package io.bulkhead.controller.domain.ingress;
 import io.bulkhead.controller.domain.StoredPath;
 import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.Interior;
+import io.bulkhead.controller.domain.state.StreamTable.Delivery;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.PacketMatch;
 import io.bulkhead.model.Protection;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.openflow.DataPlane;
@@ -62,8 +64,14 @@ public final class IngressUpdater {
     public void adoptFlow(DataPlane.IngressRule rule, List<StoredPath> paths) {
         DataPlane.FlowMatch match = rule.match();
         AccessPort source = interior.getEndpoint(match.sourceEndpoint());
-        AccessPort destination = interior.findEndpointByIp(match.destinationIp());
-        Ingress request = Ingress.newBuilder()
+        PacketMatch packets = match.packets();
+        AccessPort destination = match.findStreamHeader() != null
+                ? findReceiver(rule, paths)
+                : interior.findEndpointByIp(
+                        packets == null
+                                ? match.destinationIp()
+                                : packets.getDestinations(0).getAddress());
+        Ingress.Builder request = Ingress.newBuilder()
                 .setFlowKey(++nextLocalVersion)
                 .setDestinationIp(match.destinationIp())
                 .setReverse(match.isSourcePort())
@@ -76,9 +84,8 @@ public final class IngressUpdater {
                                 rule.entries().stream().anyMatch(DataPlane.IngressEntry::isDuplicate)
                                         ? Protection.ONE_PLUS_ONE
                                         : Protection.RESTORATION)
-                        .setPriority(QueueClasses.toPriority(rule.queueClass())))
-                .build();
-        IngressFlow flow = flows.createFlow(request, source);
+                        .setPriority(QueueClasses.toPriority(rule.queueClass())));
+        IngressFlow flow = flows.createFlow((packets == null ? request : request.setMatch(packets)).build(), source);
         List<FlowPath> adopted = paths.stream()
                 .filter(path -> isFirstLeg(flow, context.legs.getRestoredLeg(path.getLegId()), path.getRouteLabel()))
                 .map(path -> resources.restorePath(flow, path))
@@ -88,6 +95,24 @@ public final class IngressUpdater {
         }
         flow.setLoggedStatus(flow.createStatus(), false);
         flows.markRecordDirty(flow);
+    }
+
+    /** Only a path that stays in this domain shows to which endpoint a stream goes. */
+    private @Nullable AccessPort findReceiver(DataPlane.IngressRule rule, List<StoredPath> paths) {
+        for (DataPlane.IngressEntry entry : rule.entries()) {
+            for (StoredPath path : paths) {
+                Leg leg = context.legs.getRestoredLeg(path.getLegId());
+                if (path.getVersion() == entry.version() && !leg.hasExitPort()) {
+                    Delivery delivery = context.streams.findDelivery(
+                            leg.getEndSwitch(), entry.start().endpoint());
+                    int endpoint = delivery == null ? entry.start().endpoint() : delivery.endpoint();
+                    return interior.graph.findEndpointSwitch(endpoint) == leg.getEndSwitch()
+                            ? interior.getEndpoint(endpoint)
+                            : null;
+                }
+            }
+        }
+        return null;
     }
 
     public void applyIngress(Ingress ingress) {
@@ -286,6 +311,7 @@ public final class IngressUpdater {
     public boolean canAdopt(IngressFlow flow, FlowPath path) {
         return !path.isRouteFailed()
                 && !context.legs.hasRejectedSegment(path.installedLeg)
+                && !context.streams.isRejected(flow.findDelivery())
                 && interior.isUsable(path.getLeg())
                 && !interior.conflictsWithStalePaths(path.getLeg(), flow.getReservations());
     }

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces what the log says about a switch that is {@linkplain SwitchGenerations ahead} of it with what the switch
- * forwards. Its segments are adopted when it is read. Its hops and flows follow once all their legs can be traced, and until
+ * forwards. Its segments and streams are adopted when it is read. Its hops and flows follow once all their legs can be traced, and until
  * then it is not written.
  */
 public final class RuleAdopter {
@@ -86,11 +86,10 @@ public final class RuleAdopter {
     public boolean recordRules(int switchNumber, Supplier<SwitchRules> decoder) {
         boolean isAhead = generations.isAhead(switchNumber);
         if (generations.isAnyAhead()) {
-            undecodedReads.forEach(
-                    (earlier, read) -> adoptSegments(earlier, read.get().segments(), false));
+            undecodedReads.forEach((earlier, read) -> adoptLabels(earlier, read.get(), false));
             undecodedReads.clear();
             SwitchRules rules = decoder.get();
-            adoptSegments(switchNumber, rules.segments(), isAhead);
+            adoptLabels(switchNumber, rules, isAhead);
             if (isAhead) {
                 tracer.get().setSegments(switchNumber, rules.segments());
                 adoptFences(switchNumber, rules.blockedPorts());
@@ -109,7 +108,8 @@ public final class RuleAdopter {
         return !isAhead;
     }
 
-    private void adoptSegments(int switchNumber, List<SegmentRule> segments, boolean isAhead) {
+    private void adoptLabels(int switchNumber, SwitchRules rules, boolean isAhead) {
+        List<SegmentRule> segments = rules.segments();
         Map<Integer, Leg> outputs = tracer.get().getOutputsByPort(switchNumber);
         for (SegmentRule segment : segments) {
             Leg output = outputs.get(segment.outPort());
@@ -120,7 +120,8 @@ public final class RuleAdopter {
         if (isAhead) {
             context.legs.discardAbsentSegments(switchNumber, Set.copyOf(Lists.transform(segments, SegmentRule::label)));
         }
-        if (context.legs.relabelLegs()) {
+        boolean isStreamRenumbered = context.streams.adoptRules(rules.streams());
+        if (context.legs.relabelLegs() || isStreamRenumbered) {
             hops.reprogramHops();
             flows.reprogramFlows();
         }

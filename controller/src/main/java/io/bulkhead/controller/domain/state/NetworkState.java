@@ -1,5 +1,7 @@
 package io.bulkhead.controller.domain.state;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.bulkhead.controller.domain.allocation.PortLoads;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
@@ -7,8 +9,6 @@ import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.openflow.DataPlane;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -43,7 +43,7 @@ public final class NetworkState {
     private static final class Switch {
         final String id;
         final Int2ObjectMap<LinkEnd> ends = new Int2ObjectOpenHashMap<>();
-        final Int2IntMap endpointsByPort = new Int2IntOpenHashMap();
+        final ListMultimap<Integer, Integer> endpointsByPort = ArrayListMultimap.create();
         final List<Link> interiorLinks = new ArrayList<>();
         final List<Runnable> settledActions = new ArrayList<>();
         final List<Runnable> readyActions = new ArrayList<>();
@@ -261,8 +261,7 @@ public final class NetworkState {
     /** An access port changes only the findings: an unplugged host is no reason to move a flow. */
     public void setPortStatus(int switchNumber, int switchPort, boolean isUp, long nowNs) {
         Switch owner = get(switches, switchNumber);
-        if (owner.endpointsByPort.containsKey(switchPort)) {
-            int endpoint = owner.endpointsByPort.get(switchPort);
+        for (int endpoint : owner.endpointsByPort.get(switchPort)) {
             if (isUp) {
                 downEndpoints.remove(endpoint);
             } else {

@@ -19,6 +19,8 @@ import io.bulkhead.controller.domain.state.ReportBuffer;
 import io.bulkhead.controller.domain.state.RouteTable;
 import io.bulkhead.controller.domain.state.RouteTable.Route;
 import io.bulkhead.controller.domain.state.StoreTables;
+import io.bulkhead.controller.domain.state.StreamTable;
+import io.bulkhead.controller.domain.state.StreamTable.Delivery;
 import io.bulkhead.controller.domain.state.SwitchGenerations;
 import io.bulkhead.controller.domain.state.UpdatePipeline;
 import io.bulkhead.model.MeterLimit;
@@ -91,6 +93,7 @@ public final class HopTable {
     private final UpdatePipeline pipeline;
     private final DataPlane dataPlane;
     private final LegTable legs;
+    private final StreamTable streams;
     private final HoldTable holds;
     private final SwitchGenerations generations;
     private final SwitchAdmission admission;
@@ -115,6 +118,7 @@ public final class HopTable {
         pipeline = context.pipeline;
         dataPlane = context.dataPlane;
         legs = context.legs;
+        streams = context.streams;
         holds = context.holds;
         generations = context.generations;
         admission = context.admission;
@@ -141,6 +145,7 @@ public final class HopTable {
     }
 
     public void restore(StoreContents store) {
+        streams.restore(store);
         for (StoredHop stored : StoreTables.readTable(store, DOMAIN_TABLE_HOPS, StoredHop.parser())) {
             InstalledLeg leg = legs.acquire(legs.getRestoredLeg(stored.getHop().getLegId()));
             InstalledHop installed = addHop(stored.getHop(), leg);
@@ -237,7 +242,12 @@ public final class HopTable {
         if (!hop.getIsOverbooked()) {
             hop.setQueueClass(rule.queueClass());
         }
-        if (!leg.hasExitPort()) {
+        Delivery delivery = leg.hasExitPort()
+                ? null
+                : streams.findDelivery(leg.getEndSwitch(), rule.start().endpoint());
+        if (delivery != null) {
+            hop.setEndpoint(delivery.endpoint()).setStream(delivery.header());
+        } else if (!leg.hasExitPort()) {
             hop.setEndpoint(rule.start().endpoint());
         }
         if (isValid(hop.build(), leg)) {
@@ -295,7 +305,7 @@ public final class HopTable {
         InstalledHop installed = addHop(hop, installedLeg);
         detectOverbooking(installed);
         markDirty(installed);
-        if (legs.hasRejectedSegment(installedLeg)) {
+        if (legs.hasRejectedSegment(installedLeg) || streams.isRejected(findDelivery(hop))) {
             routes.failRoute(hop.getRouteLabel(), "a switch rejected a segment", nowNs);
         }
     }
@@ -320,7 +330,7 @@ public final class HopTable {
     private boolean isValid(Hop hop, Leg leg) {
         boolean isEndValid = hop.hasEndpoint()
                 ? !leg.hasExitPort() && interior.graph.findEndpointSwitch(hop.getEndpoint()) == leg.getEndSwitch()
-                : leg.hasExitPort();
+                : leg.hasExitPort() && !hop.hasStream();
         return isEndValid
                 && hop.getRateKbps() > 0
                 && Integer.compareUnsigned(hop.getQueueClass(), QueueClasses.COUNT) < 0
@@ -339,8 +349,14 @@ public final class HopTable {
         InstalledHop installed = new InstalledHop(hop, leg, route);
         getTable(hop).put(getKey(hop), installed);
         admission.changeHopCount(leg.leg, 1);
+        streams.acquire(findDelivery(hop));
         interior.reserve(leg.leg, installed.getReservedKbps());
         return installed;
+    }
+
+    /** Returns null unless {@code hop} is the last of a stream's route, and has not been removed. */
+    private static @Nullable Delivery findDelivery(Hop hop) {
+        return hop.hasStream() && hop.getRateKbps() != 0 ? new Delivery(hop.getEndpoint(), hop.getStream()) : null;
     }
 
     private void setHop(InstalledHop installed, Hop hop) {
@@ -349,6 +365,8 @@ public final class HopTable {
             getTable(installed.hop).remove(getKey(hop));
             getTable(hop).put(getKey(hop), installed);
         }
+        streams.acquire(findDelivery(hop));
+        streams.release(findDelivery(installed.hop));
         installed.hop = hop;
         long increaseKbps = installed.getReservedKbps() - previousKbps;
         if (increaseKbps > 0) {
@@ -449,7 +467,8 @@ public final class HopTable {
             return;
         }
         installed.isProgrammed = true;
-        LegStart start = legs.createStart(installed.installedLeg, hop.getRouteLabel(), hop.getEndpoint());
+        LegStart start = streams.redirectLeg(
+                legs.createStart(installed.installedLeg, hop.getRouteLabel(), hop.getEndpoint()), findDelivery(hop));
         int queueClass = hop.getIsOverbooked() || overbookedHops.contains(installed)
                 ? QueueClasses.OVERBOOKED
                 : hop.getQueueClass();
@@ -485,6 +504,15 @@ public final class HopTable {
         } else {
             admission.recordRejectedHop(installed.getLeg());
             routes.failRoute(routeLabel, "a switch rejected a hop", nowNs);
+        }
+    }
+
+    /** Fails the routes that end at a stream's entry which their last switch lacks. */
+    public void rejectStreamHops(long nowNs) {
+        for (InstalledHop installed : ImmutableList.copyOf(Iterables.concat(hops.values(), dormantHops.values()))) {
+            if (streams.isRejected(findDelivery(installed.hop))) {
+                rejectHop(installed.route.label, installed.entryPort, false, nowNs);
+            }
         }
     }
 

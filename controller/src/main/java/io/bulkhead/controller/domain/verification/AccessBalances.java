@@ -68,10 +68,9 @@ final class AccessBalances {
     }
 
     void addFlow(FlowMatch match, long arrivedCount) {
+        PortCondition port = ports.getAccessPorts().get(match.sourceEndpoint());
         balancesByEndpoint
-                .computeIfAbsent(
-                        match.sourceEndpoint(),
-                        (int endpoint) -> new Balance(ports.getAccessPorts().get(endpoint)))
+                .computeIfAbsent(port.number, (int unused) -> new Balance(port))
                 .countsByFlow
                 .put(match, arrivedCount);
     }

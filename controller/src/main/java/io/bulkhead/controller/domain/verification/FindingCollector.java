@@ -12,6 +12,7 @@ import io.bulkhead.protocol.Findings;
 import io.bulkhead.protocol.FlowFinding;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.ImpairedLeg;
+import io.bulkhead.protocol.PortFinding;
 import io.bulkhead.routing.Leg;
 import java.util.BitSet;
 import java.util.Collection;
@@ -79,14 +80,24 @@ final class FindingCollector {
 
     private void addPortFindings(Findings.Builder findings) {
         for (PortCondition port : context.linkVerifier.ports.getFaultyPorts()) {
-            if (port.kind != PortCondition.Kind.INTERIOR) {
-                (port.kind == PortCondition.Kind.BOUNDARY ? findings.addPortsBuilder() : findings.addEndpointsBuilder())
-                        .setNumber(port.number)
-                        .addAllFaults(port.describeFaults().keySet())
-                        .setInboundCause(port.findCause(port.inbound))
-                        .setOutboundCause(port.findCause(port.outbound));
+            if (port.kind == PortCondition.Kind.BOUNDARY) {
+                findings.addPorts(describePort(port, port.number));
             }
         }
+        context.linkVerifier.ports.getAccessPorts().forEach((endpoint, port) -> {
+            if (context.linkVerifier.ports.getFaultyPorts().contains(port)) {
+                findings.addEndpoints(describePort(port, endpoint));
+            }
+        });
+    }
+
+    private static PortFinding describePort(PortCondition port, int number) {
+        return PortFinding.newBuilder()
+                .setNumber(number)
+                .addAllFaults(port.describeFaults().keySet())
+                .setInboundCause(port.findCause(port.inbound))
+                .setOutboundCause(port.findCause(port.outbound))
+                .build();
     }
 
     /** A switch that has not connected to a new leader gets no grace period, since the previous leader may have reported it. */

@@ -72,7 +72,7 @@ public final class LegCounters {
     private final HopTable hops;
     private final IngressTable flows;
 
-    /** By endpoint number, or by {@link #getExitKey}. */
+    /** By {@link #getAccessKey} or {@link #getExitKey}. */
     private final Long2ObjectMap<LegSink> sinks = new Long2ObjectLinkedOpenHashMap<>();
 
     private final Int2ObjectMap<Probes> probesByPort = new Int2ObjectOpenHashMap<>();
@@ -90,6 +90,12 @@ public final class LegCounters {
 
     private static long getExitKey(int exitPort, int routeLabel) {
         return (long) routeLabel << Integer.SIZE | exitPort;
+    }
+
+    /** The endpoints on one port have one counter, and so one key. */
+    private int getAccessKey(int endpoint) {
+        PortCondition port = context.linkVerifier.ports.getAccessPorts().get(endpoint);
+        return port == null ? endpoint : port.number;
     }
 
     /** Every other round is left out while no count looks wrong. {@code isBusy} postpones a round, for at most its interval. */
@@ -113,7 +119,7 @@ public final class LegCounters {
     public void recordProbe(int boundaryPort, int routeLabel) {
         getProbes(boundaryPort).receivedCount++;
         HopTable.InstalledHop hop = hops.findHop(routeLabel, boundaryPort);
-        LegSink sink = hop == null ? null : sinks.get(hop.getEndpoint());
+        LegSink sink = hop == null ? null : sinks.get(getAccessKey(hop.getEndpoint()));
         if (sink != null) {
             sink.addProbes(1);
         }
@@ -182,9 +188,9 @@ public final class LegCounters {
             } else if (count.id() instanceof HopId id) {
                 HopTable.InstalledHop hop = hops.findHop(id.routeLabel(), id.boundaryPort());
                 if (hop != null && !hop.getLeg().hasExitPort()) {
-                    addSender(hop.getEndpoint(), id, hop.getLeg(), count.packetCount());
+                    addSender(getAccessKey(hop.getEndpoint()), id, hop.getLeg(), count.packetCount());
                     entryPortsByEndpoint
-                            .computeIfAbsent(hop.getEndpoint(), (int unused) -> new IntOpenHashSet())
+                            .computeIfAbsent(getAccessKey(hop.getEndpoint()), (int unused) -> new IntOpenHashSet())
                             .add(id.boundaryPort());
                 }
             }
@@ -215,7 +221,7 @@ public final class LegCounters {
         if (path.getLeg().hasExitPort()) {
             addSender(getExitKey(path.getLeg().getExitPort(), path.getRouteLabel()), id, path.getLeg(), packetCount);
         } else if (destination != null) {
-            addSender(destination.getNumber(), id, path.getLeg(), packetCount);
+            addSender(getAccessKey(destination.getNumber()), id, path.getLeg(), packetCount);
         }
     }
 

@@ -52,9 +52,10 @@ public final class PortMonitor {
                             port.getSwitchPort()));
         }
         for (AccessPort port : interior.inventory.getEndpointsList()) {
-            accessPorts.put(
-                    port.getNumber(),
-                    addPort(Kind.ACCESS, port.getNumber(), port.getId(), port.getSwitchNumber(), port.getSwitchPort()));
+            if (findPort(port.getSwitchNumber(), port.getSwitchPort()) == null) {
+                addPort(Kind.ACCESS, port.getNumber(), port.getId(), port.getSwitchNumber(), port.getSwitchPort());
+            }
+            accessPorts.put(port.getNumber(), getPort(port.getSwitchNumber(), port.getSwitchPort()));
         }
     }
 
@@ -81,6 +82,7 @@ public final class PortMonitor {
         return boundaryPorts;
     }
 
+    /** By endpoint. A port that several share has the number and the ID of the first. */
     Int2ObjectMap<PortCondition> getAccessPorts() {
         return accessPorts;
     }

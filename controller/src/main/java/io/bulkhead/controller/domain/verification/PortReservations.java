@@ -9,6 +9,7 @@ import io.bulkhead.controller.domain.transit.HopTable;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Set;
 
 /** Sums the bandwidth that each port must carry, for the comparison with its speed. */
 final class PortReservations {
@@ -38,11 +39,11 @@ final class PortReservations {
             boundaryPorts.get(hop.entryPort).inbound.reservedKbps += hop.getReservedKbps();
             if (!hop.getLeg().hasExitPort()) {
                 accessPorts.get(hop.getEndpoint()).outbound.reservedKbps += hop.getReservedKbps();
-                widestHopsKbps.mergeLong(hop.getEndpoint(), hop.getReservedKbps(), Math::max);
+                widestHopsKbps.mergeLong(accessPorts.get(hop.getEndpoint()).number, hop.getReservedKbps(), Math::max);
             }
         }
         // A flow's standby has a hop too, and only its source knows which. So this is a lower bound.
-        for (PortCondition port : accessPorts.values()) {
+        for (PortCondition port : Set.copyOf(accessPorts.values())) {
             port.outbound.reservedKbps = Math.max(port.outbound.reservedKbps / 2, widestHopsKbps.get(port.number));
         }
         for (IngressFlow flow : flows.getFlows()) {

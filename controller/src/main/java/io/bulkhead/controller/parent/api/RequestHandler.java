@@ -17,6 +17,8 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.model.match.MatchRules;
+import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.protocol.DiscardOrphans;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.IngressUsage;
@@ -179,8 +181,8 @@ public final class RequestHandler {
             return buildError(Outcome.Code.INVALID, groupConflict);
         }
         if (stored == null || !FlowOverlay.hasSameMatches(stored, spec)) {
-            return quota.tryAddFlow(FlowOverlay.Match.listMatches(spec).stream()
-                    .map(match -> topology.getEndpoint(match.source()))
+            return quota.tryAddFlow(PacketMatches.listDirections(spec).stream()
+                    .map(direction -> topology.getEndpoint(direction.getSource()))
                     .toList());
         }
         return quota.isFull() && FlowOverlay.exceedsExclusionAllowance(stored, spec)
@@ -227,6 +229,10 @@ public final class RequestHandler {
         }
         if (topology.findEndpoint(spec.getDestination()) == null) {
             errors.addError("destination", spec.getDestination(), "is not a known endpoint");
+        }
+        if (errors.isEmpty()) {
+            MatchRules.checkEndpoints(
+                    spec, topology.getEndpoint(spec.getSource()), topology.getEndpoint(spec.getDestination()), errors);
         }
         for (String domain : spec.getExcludeDomainsList()) {
             if (topology.findOwner(domain) == BoundaryTopology.NO_DOMAIN

@@ -5,7 +5,10 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.model.FlowOverlay;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.match.MatchRules;
+import io.bulkhead.model.match.Selector;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Presents the flow table as the base of a {@link FlowOverlay}. */
@@ -16,12 +19,13 @@ record StoredFlows(BoundaryTopology topology, FlowTable flows) implements FlowOv
     }
 
     @Override
-    public @Nullable FlowSpec findByMatch(FlowOverlay.Match match) {
-        return findSpec(flows.findByMatch(new FlowTable.Match(
-                topology.getEndpoint(match.source()).getNumber(),
-                topology.getEndpoint(match.destination()).getNumber(),
-                match.protocol(),
-                match.port())));
+    public @Nullable FlowSpec findOverlap(Selector selector, Predicate<FlowSpec> isAccepted) {
+        return findSpec(flows.findOverlap(selector, flow -> isAccepted.test(flow.getSpec())));
+    }
+
+    @Override
+    public String getPortGroup(String endpoint) {
+        return MatchRules.getPortGroup(topology.getEndpoint(endpoint));
     }
 
     @Override

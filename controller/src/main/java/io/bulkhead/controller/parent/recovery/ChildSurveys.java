@@ -10,6 +10,7 @@ import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
@@ -130,6 +131,7 @@ public final class ChildSurveys {
             Hop hop = surveyed.getHop();
             if (isRouteLabel(hop.getRouteLabel())
                     && hop.getRateKbps() > 0
+                    && (!hop.hasStream() || PacketMatches.isValidStreamHeader(hop.getStream()))
                     && Integer.compareUnsigned(hop.getQueueClass(), QueueClasses.COUNT) < 0) {
                 table.put(hop.getRouteLabel(), hop.getEntryPort(), surveyed);
             }
@@ -288,6 +290,8 @@ public final class ChildSurveys {
                                         flow.getRequest().getSpec().getSource()),
                                 child.number)
                         && flow.getRequest().getSpec().getProtocol() != IpProtocol.UNRECOGNIZED
+                        && (!flow.getRequest().hasMatch()
+                                || PacketMatches.isValid(flow.getRequest().getMatch()))
                         && flow.getPathsCount() <= MAX_PATH_COUNT
                         && flow.getPathsList().stream().allMatch(path -> path.getBandwidthKbps() > 0))
                 .toList();
@@ -336,6 +340,9 @@ public final class ChildSurveys {
             return followExit(trace, domain, surveyed.getExitPort());
         }
         trace.route.setEndpoint(hop.getEndpoint());
+        if (hop.hasStream()) {
+            trace.route.setStream(hop.getStream());
+        }
         trace.isComplete = isEndpointOf(topology.findEndpoint(hop.getEndpoint()), domain);
         return trace;
     }

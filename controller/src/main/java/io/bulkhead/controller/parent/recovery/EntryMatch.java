@@ -1,21 +1,48 @@
 package io.bulkhead.controller.parent.recovery;
 
+import io.bulkhead.controller.parent.state.DirectionMatches;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.PacketMatch;
+import io.bulkhead.model.match.IpProtocols;
+import io.bulkhead.model.match.Prefixes;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressOrBuilder;
 import io.bulkhead.protocol.Orphan;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** What an ingress entry shows of its flow. */
-public record EntryMatch(String source, int destinationIp, int protocol, int port, boolean isReverse) {
+/**
+ * What an ingress entry shows of its flow.
+ *
+ * @param packets null for a plain flow; otherwise it stands for all but the source
+ */
+public record EntryMatch(
+        String source,
+        int destinationIp,
+        int protocol,
+        int port,
+        boolean isReverse,
+        @Nullable PacketMatch packets) {
+    public EntryMatch {
+        if (packets != null) {
+            destinationIp = 0;
+            protocol = 0;
+            port = 0;
+            isReverse = false;
+        }
+    }
+
     public EntryMatch(IngressOrBuilder request) {
         this(
                 request.getSpec().getSource(),
                 request.getDestinationIp(),
                 request.getSpec().getProtocolValue(),
                 request.getSpec().getPort(),
-                request.getReverse());
+                request.getReverse(),
+                request.hasMatch() ? request.getMatch() : null);
     }
 
     public EntryMatch(Flow direction) {
@@ -24,7 +51,8 @@ public record EntryMatch(String source, int destinationIp, int protocol, int por
                 direction.destination.getIp(),
                 direction.getSpec().getProtocolValue(),
                 direction.getSpec().getPort(),
-                direction.isReverse());
+                direction.isReverse(),
+                DirectionMatches.findMatch(direction));
     }
 
     EntryMatch(Orphan orphan) {
@@ -33,7 +61,28 @@ public record EntryMatch(String source, int destinationIp, int protocol, int por
                 orphan.getDestinationIp(),
                 orphan.getProtocolValue(),
                 orphan.getPort(),
-                orphan.getReverse());
+                orphan.getReverse(),
+                orphan.hasMatch() ? orphan.getMatch() : null);
+    }
+
+    /** Returns the packets, of a plain flow too. */
+    PacketMatch resolvePackets(EndpointEntry sourceEntry) {
+        return packets != null
+                ? packets
+                : PacketMatch.newBuilder()
+                        .addSources(Prefixes.fromIp(sourceEntry.getIp()))
+                        .addDestinations(Prefixes.fromIp(destinationIp))
+                        .setIpProtocol(protocol == IpProtocol.UDP_VALUE ? IpProtocols.UDP : IpProtocols.TCP)
+                        .setPort(port)
+                        .setIsSourcePort(isReverse)
+                        .build();
+    }
+
+    /** A message's own hash code differs between replicas. */
+    @Override
+    public int hashCode() {
+        return Objects.hash(
+                source, destinationIp, protocol, port, isReverse, packets == null ? null : packets.toByteString());
     }
 
     /** Returns the direction that has both the key and the match of {@code request}. */

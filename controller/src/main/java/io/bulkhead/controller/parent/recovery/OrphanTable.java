@@ -7,13 +7,19 @@ import com.google.protobuf.ByteString;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.PacketMatch;
+import io.bulkhead.model.match.MatchRules;
+import io.bulkhead.model.match.PacketMatches;
+import io.bulkhead.model.match.PrefixMap;
+import io.bulkhead.model.match.Prefixes;
+import io.bulkhead.model.match.Selector;
 import io.bulkhead.model.network.Addresses;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.ListOrphans;
@@ -38,20 +44,24 @@ import org.jspecify.annotations.Nullable;
 public final class OrphanTable {
     private static final int MAX_PAGE_SIZE = 1_000;
 
+    /** A match with its prefixes is too long for an ID. */
+    private static final int HASH_DIGIT_COUNT = 16;
+
     private final ParentContext context;
 
     /** By the text of the match. */
     private final NavigableMap<String, Orphan> orphans = new TreeMap<>();
 
     private final Map<Integer, Integer> countsByChild = new HashMap<>();
-    private final Map<Integer, String> endpointIdsByIp = new HashMap<>();
+    private final PrefixMap<String> endpointIdsByIp = new PrefixMap<>();
 
     OrphanTable(ParentContext context) {
         this.context = context;
         context.topology()
                 .getInventory()
                 .getEndpointsList()
-                .forEach(endpoint -> endpointIdsByIp.put(endpoint.getIp(), endpoint.getId()));
+                .forEach(endpoint -> Prefixes.listPrefixes(endpoint)
+                        .forEach(prefix -> endpointIdsByIp.putPrefix(prefix, endpoint.getId())));
     }
 
     public void restoreDiscards(StoreContents store) {
@@ -159,20 +169,28 @@ public final class OrphanTable {
     /** Returns the flow that has the match of {@code orphan}, and is not being deleted. */
     @Nullable
     Flow findStoredFlow(Orphan orphan) {
-        String destination = endpointIdsByIp.get(orphan.getDestinationIp());
-        if (destination == null) {
-            return null;
-        }
-        Flow flow = context.flows()
-                .findByMatch(new FlowTable.Match(
-                        context.topology().getEndpoint(orphan.getSource()).getNumber(),
-                        context.topology().getEndpoint(destination).getNumber(),
-                        orphan.getProtocol(),
-                        orphan.getPort()));
-        return flow != null
-                        && flow.getDirections().stream().map(EntryMatch::new).anyMatch(new EntryMatch(orphan)::equals)
-                ? flow
-                : null;
+        EntryMatch match = new EntryMatch(orphan);
+        EndpointEntry source = context.topology().getEndpoint(orphan.getSource());
+        FlowSpec spec = PacketMatches.toSpec(match.resolvePackets(source))
+                .setSource(source.getId())
+                .setDestination(getDestination(match))
+                .build();
+        return context.flows()
+                .findOverlap(
+                        Selector.listSelectors(spec, MatchRules.getPortGroup(source))
+                                .get(0),
+                        flow -> flow.getDirections().stream()
+                                .map(EntryMatch::new)
+                                .anyMatch(match::equals));
+    }
+
+    /** Returns the ID of the endpoint that the packets are addressed to, or an empty string. */
+    private String getDestination(EntryMatch match) {
+        PacketMatch packets = match.resolvePackets(context.topology().getEndpoint(match.source()));
+        return packets.hasEthernet()
+                ? ""
+                : Objects.requireNonNullElse(
+                        endpointIdsByIp.findOwner(packets.getDestinations(0).getAddress()), "");
     }
 
     private Orphan createOrphan(SurveyedFlow entry) {
@@ -184,24 +202,33 @@ public final class OrphanTable {
                         + Long.toUnsignedString(Collections.max(versions), 36))
                 .setSource(request.getSpec().getSource())
                 .setDestinationIp(request.getDestinationIp())
-                .setDestination(endpointIdsByIp.getOrDefault(request.getDestinationIp(), ""))
+                .setDestination(getDestination(new EntryMatch(request)))
                 .setProtocolValue(request.getSpec().getProtocolValue())
                 .setPort(request.getSpec().getPort())
                 .setReverse(request.getReverse())
                 .addAllVersions(versions)
                 .setBandwidthKbps(entry.getPaths(0).getBandwidthKbps());
+        if (request.hasMatch()) {
+            orphan.setMatch(request.getMatch());
+        }
         FlowSpec spec = findSpec(request);
         return (spec == null ? orphan : orphan.setSpec(spec)).build();
     }
 
     /** Returns the request that the child claims, if a put of it would name the entry's match. */
     private @Nullable FlowSpec findSpec(Ingress request) {
-        if (request.getReverse()
-                || !request.getSpec().getDestination().equals(endpointIdsByIp.get(request.getDestinationIp()))) {
+        EndpointEntry destination =
+                context.topology().findEndpoint(request.getSpec().getDestination());
+        if (request.getReverse() || destination == null) {
             return null;
         }
         try {
-            return FlowSpecs.validate(request.getSpec());
+            FlowSpec spec = FlowSpecs.validate(request.getSpec());
+            PacketMatch packets =
+                    PacketMatches.resolve(spec, context.topology().getEndpoint(spec.getSource()), destination, false);
+            EntryMatch named = new EntryMatch(
+                    spec.getSource(), destination.getIp(), spec.getProtocolValue(), spec.getPort(), false, packets);
+            return named.equals(new EntryMatch(request)) ? spec : null;
         } catch (InvalidFieldException e) {
             // A domain that has adopted the entry from its switch knows only the match.
             return null;
@@ -209,6 +236,15 @@ public final class OrphanTable {
     }
 
     private static String formatMatch(EntryMatch match) {
+        PacketMatch packets = match.packets();
+        if (packets != null) {
+            return String.join(
+                    ":",
+                    match.source(),
+                    PacketMatches.formatService(PacketMatches.toSpec(packets).build())
+                            .replace('/', ':'),
+                    Hashing.sha256().hashBytes(packets.toByteArray()).toString().substring(0, HASH_DIGIT_COUNT));
+        }
         return String.join(
                 ":",
                 match.source(),

@@ -5,6 +5,7 @@ import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.model.match.PacketMatches;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -37,7 +38,7 @@ public final class FlowRules {
     static void copyRequestToReverse(Flow flow) {
         Flow reverse = flow.getReverse();
         if (reverse != null) {
-            reverse.setSpec(reverseSpec(flow.getSpec()));
+            reverse.setSpec(PacketMatches.reverseSpec(flow.getSpec()));
             reverse.revision = flow.revision;
             reverse.isDeleteRequested = flow.isDeleteRequested;
         }
@@ -63,13 +64,6 @@ public final class FlowRules {
 
     private static List<Long> listVersions(Flow direction) {
         return direction.getPaths().stream().map(path -> path.version).toList();
-    }
-
-    public static FlowSpec reverseSpec(FlowSpec spec) {
-        return spec.toBuilder()
-                .setSource(spec.getDestination())
-                .setDestination(spec.getSource())
-                .build();
     }
 
     /** Returns the live paths that are impaired or invalid in neither direction. */

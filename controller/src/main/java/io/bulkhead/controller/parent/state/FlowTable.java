@@ -1,14 +1,15 @@
 package io.bulkhead.controller.parent.state;
 
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.SetMultimap;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
-import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.match.MatchIndex;
+import io.bulkhead.model.match.MatchRules;
+import io.bulkhead.model.match.PacketMatches;
+import io.bulkhead.model.match.Selector;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -17,33 +18,24 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The indexes of all flows. */
 public final class FlowTable {
-    /** The packets that a flow selects. */
-    public record Match(int source, int destination, IpProtocol protocol, int port) {
-        public Match(EndpointEntry source, EndpointEntry destination, FlowSpec spec) {
-            this(source.getNumber(), destination.getNumber(), spec.getProtocol(), spec.getPort());
-        }
-
-        Match(Flow flow) {
-            this(flow.source, flow.destination, flow.getSpec());
-        }
-    }
-
     public final DiversityGroups groups = new DiversityGroups();
 
     private final Long2ObjectMap<Flow> flowsByKey = new Long2ObjectOpenHashMap<>();
     private final Map<String, Flow> flowsById = new HashMap<>();
-    private final Map<Match, Flow> flowsByMatch = new HashMap<>();
+    private final MatchIndex<Flow> flowsByMatch = new MatchIndex<>();
     private final Int2ObjectMap<Set<Flow>> directionsBySource = new Int2ObjectOpenHashMap<>();
     private final Int2IntOpenHashMap directionCountsByEndpoint = new Int2IntOpenHashMap();
     private final Multiset<String> supersededIds = HashMultiset.create();
-    private final SetMultimap<Match, Flow> pendingDeletesByMatch = HashMultimap.create();
+    private final MatchIndex<Flow> pendingDeletesByMatch = new MatchIndex<>();
     private final int[] stateCounts = new int[FlowState.values().length];
     private Consumer<Flow> changeListener = flow -> {};
 
@@ -72,8 +64,17 @@ public final class FlowTable {
         return flowsById.get(id);
     }
 
-    public @Nullable Flow findByMatch(Match match) {
-        return flowsByMatch.get(match);
+    /** Returns an accepted flow, whose delete is not requested, that has some of the packets of {@code selector}. */
+    public @Nullable Flow findOverlap(Selector selector, Predicate<Flow> isAccepted) {
+        return flowsByMatch.findOwner(selector, isAccepted);
+    }
+
+    private static List<Selector> listSelectors(Flow direction) {
+        // A new reverse direction gets its own request only later.
+        FlowSpec spec = direction.owner.getSpec();
+        return Selector.listSelectors(
+                direction == direction.owner ? spec : PacketMatches.reverseSpec(spec),
+                MatchRules.getPortGroup(direction.source));
     }
 
     /** Returns a live view of the directions that enter the network in {@code domain} and are not deleted yet. */
@@ -95,7 +96,8 @@ public final class FlowTable {
 
     /** Returns whether a switch may still forward the packets of {@code direction} for a flow that is being deleted. */
     public boolean hasPendingDeleteWithMatch(Flow direction) {
-        return pendingDeletesByMatch.containsKey(new Match(direction));
+        return !pendingDeletesByMatch.isEmpty()
+                && pendingDeletesByMatch.hasOwner(listSelectors(direction), flow -> true);
     }
 
     public int countFlows(FlowState state) {
@@ -121,9 +123,9 @@ public final class FlowTable {
             }
             // A flow the other way on the same port would overlap the replies, so that match is taken too.
             if (!flow.isDeleteRequested) {
-                flowsByMatch.put(new Match(direction), flow);
+                flowsByMatch.addOwner(listSelectors(direction), flow);
             } else if (flow.state != FlowState.DELETED) {
-                pendingDeletesByMatch.put(new Match(direction), flow);
+                pendingDeletesByMatch.addOwner(listSelectors(direction), flow);
             }
         }
     }
@@ -136,9 +138,9 @@ public final class FlowTable {
 
     void releaseMatches(Flow flow) {
         for (Flow direction : flow.getDirections()) {
-            Match match = new Match(direction);
-            if (flowsByMatch.remove(match, flow)) {
-                pendingDeletesByMatch.put(match, flow);
+            List<Selector> selectors = listSelectors(direction);
+            if (flowsByMatch.removeOwner(selectors, flow)) {
+                pendingDeletesByMatch.addOwner(selectors, flow);
             }
         }
     }
@@ -152,7 +154,7 @@ public final class FlowTable {
     /** Leaves only what a tombstone needs. */
     void removeDirections(Flow flow) {
         for (Flow direction : flow.getDirections()) {
-            pendingDeletesByMatch.remove(new Match(direction), flow);
+            pendingDeletesByMatch.removeOwner(listSelectors(direction), flow);
             if (getDirections(direction.source.getDomain()).remove(direction)) {
                 directionCountsByEndpoint.addTo(direction.source.getNumber(), -1);
             }

@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.state;
 
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.PacketMatch;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Inheritance;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class InheritedFlow {
     final int depth;
     final boolean isReverse;
+    final @Nullable PacketMatch match;
 
     /** The latest Ingress of the parent that has taken effect. The flow's own epoch counts those to the child. */
     public long epoch;
@@ -46,6 +48,7 @@ public final class InheritedFlow {
     private InheritedFlow(int depth, Inheritance record) {
         this.depth = depth;
         isReverse = record.getReverse();
+        match = record.hasMatch() ? record.getMatch() : null;
         epoch = record.getEpoch();
         isDelegated = record.getDelegated();
         formerKeys = List.copyOf(record.getFormerKeysList());
@@ -81,12 +84,12 @@ public final class InheritedFlow {
     }
 
     Inheritance toRecord(EndpointEntry destination) {
-        return Inheritance.newBuilder()
+        Inheritance.Builder record = Inheritance.newBuilder()
                 .setEpoch(epoch)
                 .setDelegated(isDelegated)
                 .setReverse(isReverse)
                 .addAllFormerKeys(formerKeys)
-                .setDestinationIp(destination.getIp())
-                .build();
+                .setDestinationIp(destination.getIp());
+        return (match == null ? record : record.setMatch(match)).build();
     }
 }

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.state;
 
 import io.bulkhead.controller.ProbeNonces;
+import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.MeterLimit;
 import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane;
@@ -30,6 +31,7 @@ public final class Route {
         private final int[] links;
         private final long[] legIds;
         private final int endpoint;
+        private final EthernetHeader stream;
         private final long prefixId;
         private final int queueClass;
 
@@ -42,6 +44,7 @@ public final class Route {
                 legIds[index] = record.getLegIds(index);
             }
             endpoint = record.getEndpoint();
+            stream = record.getStream();
             prefixId = record.getPrefixId();
         }
 
@@ -49,6 +52,7 @@ public final class Route {
         public boolean equals(@Nullable Object other) {
             return other instanceof Key key
                     && endpoint == key.endpoint
+                    && stream.equals(key.stream)
                     && prefixId == key.prefixId
                     && queueClass == key.queueClass
                     && Arrays.equals(legIds, key.legIds)
@@ -57,7 +61,9 @@ public final class Route {
 
         @Override
         public int hashCode() {
-            return 31 * (31 * Arrays.hashCode(legIds) + Arrays.hashCode(links)) + endpoint + Long.hashCode(prefixId);
+            return 31 * (31 * Arrays.hashCode(legIds) + Arrays.hashCode(links))
+                    + endpoint
+                    + Long.hashCode(prefixId + stream.getDestinationMac());
         }
     }
 
@@ -198,7 +204,7 @@ public final class Route {
         }
     }
 
-    /** Returns whether {@code other} has this route's links, legs and endpoint. */
+    /** Returns whether {@code other} has this route's links, legs, endpoint and stream. */
     public boolean hasSameLegs(RouteRecord other) {
         return key.equals(new Key(other, key.queueClass));
     }
@@ -242,6 +248,13 @@ public final class Route {
         return -1;
     }
 
+    public void setDelivery(Hop.Builder lastHop) {
+        lastHop.setEndpoint(key.endpoint);
+        if (record.hasStream()) {
+            lastHop.setStream(key.stream);
+        }
+    }
+
     public Hop buildHop(int index) {
         Hop.Builder hop = Hop.newBuilder()
                 .setRouteLabel(label)
@@ -255,7 +268,7 @@ public final class Route {
                 .setIsDormant(isDormant)
                 .setRateKbps(isDormant && !isRemoved ? 1 : rateKbps);
         if (index == links.length - 1) {
-            hop.setEndpoint(key.endpoint);
+            setDelivery(hop);
         }
         return hop.build();
     }

@@ -2,11 +2,12 @@ package io.bulkhead.controller.parent.update;
 
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.DirectionMatches;
 import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.Ingress;
@@ -46,7 +47,7 @@ final class Committer {
             // Both commits are in one record, so they become durable together.
             commitPaths(
                     reverse,
-                    FlowRules.reverseSpec(update.spec),
+                    PacketMatches.reverseSpec(update.spec),
                     update.revision,
                     findSameVersions(reverse, keptPaths),
                     update.newPaths.subList(pathCount, 2 * pathCount));
@@ -105,13 +106,10 @@ final class Committer {
     }
 
     static Ingress.Builder createRequest(Flow direction, FlowSpec spec, long revision) {
-        return Ingress.newBuilder()
-                .setFlowKey(direction.key)
+        return DirectionMatches.startIngress(direction)
                 .setEpoch(direction.getEpoch())
                 .setRevision(revision)
                 .setSpec(spec)
-                .setDestinationIp(direction.destination.getIp())
-                .setReverse(direction.isReverse())
                 .setDelegated(direction.isDelegated());
     }
 

@@ -14,6 +14,7 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.PathRecord;
@@ -291,6 +292,9 @@ final class PathAdopter {
         if (traced == null
                 || (known != null && !known.hasSameLegs(traced))
                 || traced.getEndpoint() != direction.destination.getNumber()
+                || !Objects.equals(
+                        traced.hasStream() ? traced.getStream() : null,
+                        PacketMatches.findStreamHeader(direction.getSpec()))
                 || traced.getLegIdsList().contains(0L)) {
             return null;
         }
