@@ -100,7 +100,7 @@ class RestoredParentTest {
         }
         putFlows(cluster, flows);
         List<List<PathRecord>> paths = flows.stream()
-                .map(flow -> getRecord(cluster, flow).getPathsList())
+                .map(flow -> listPathsWithoutDomains(getRecord(cluster, flow)))
                 .toList();
 
         if (!absentId.isEmpty()) {
@@ -116,7 +116,20 @@ class RestoredParentTest {
         runWithTraffic(flows);
 
         assertThat(flows).map(flow -> getRecord(cluster, flow).getState()).containsOnly(FlowState.INSTALLED);
-        assertThat(flows).map(flow -> getRecord(cluster, flow).getPathsList()).isEqualTo(paths);
+        assertThat(flows)
+                .map(flow -> listPathsWithoutDomains(getRecord(cluster, flow)))
+                .isEqualTo(paths);
+    }
+
+    /** The leg IDs fix a route's domains. An adopted route lacks only their names. */
+    private static List<PathRecord> listPathsWithoutDomains(FlowRecord record) {
+        return record.getPathsList().stream()
+                .map(path -> path.hasRoute()
+                        ? path.toBuilder()
+                                .setRoute(path.getRoute().toBuilder().clearDomains())
+                                .build()
+                        : path)
+                .toList();
     }
 
     static Stream<Arguments> streamLossesOfTwoTiers() {
