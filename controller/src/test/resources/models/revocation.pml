@@ -5,38 +5,36 @@
  * of both. A flow may first try other paths for any time, and may get one of those. Messages to and
  * from the child arrive in order, after any delay.
  *
- * With DEADLINES, the wait for a grant may end at any instant. With LIAR, the child also rejects,
- * names victims, reports no free bandwidth, or never answers.
+ * The child displaces a less urgent hold by itself, and reports that before it acknowledges the
+ * flow's hop. A granted flow commits only after that acknowledgement.
  *
- * The order of rank is checked without DEADLINES, and rests on two assumptions. A refused flow
- * counts as unresolved as soon as it has room; the real parent needs a report and a scan for that.
- * And the child's link has one unit: with MAX_INTERIOR_CAPACITY=2, a more urgent hold can make the
- * free bandwidth of an earlier answer stale, and the order fails.
+ * With DEADLINES, the wait for a grant may end at any instant. With LIAR, the child also rejects,
+ * reports any hold as lost, reports no free bandwidth, or never answers.
+ *
+ * The order of rank is checked without DEADLINES, and assumes that a refused flow counts as
+ * unresolved as soon as it has room. The real parent needs a report and a scan for that.
  *
  * Each of these macros removes one rule, and must make an assertion fail: NO_LEDGER_TEST, NO_WAIT,
- * NO_FREE_BANDWIDTH, NO_VICTIMS, NO_RANKED_HOLDS, ACCEPT_STALE_ANSWER, REVOKE_GRANTED,
- * REVOKE_BYSTANDER, NO_DEADLINE.
+ * NO_FREE_BANDWIDTH, NO_LOWERED_BANDWIDTH, NO_VICTIMS, NO_RANKED_HOLDS, ACCEPT_STALE_ANSWER,
+ * IGNORE_LOSS_AFTER_GRANT, REVOKE_COMMITTED, REVOKE_BYSTANDER, NO_DEADLINE.
  */
 
 #define FLOW_COUNT 3
 #ifndef MAX_INTERIOR_CAPACITY
 #define MAX_INTERIOR_CAPACITY 1
 #endif
-#define NO_FLOW FLOW_COUNT
 #ifdef LIAR
 #define DEADLINES
-#define MAX_DISPLACEMENT_COUNT 1
-#else
-#define MAX_DISPLACEMENT_COUNT 3
 #endif
 
 /* ELSEWHERE tries other paths, and PLACED has got one. */
-mtype = { ELSEWHERE, QUEUED, ASKED, AGREED, GRANTED, PLACED, REFUSED, RESERVE, RELEASE, PREPARE };
+mtype = { ELSEWHERE, QUEUED, ASKED, AGREED, GRANTED, COMMITTED, PLACED, REFUSED };
+mtype = { RESERVE, RELEASE, PREPARE, HELD, REJECTED, LOST, LOWERED, APPLIED };
 
 /* The fields are the flow, and the number of its round. */
-chan to_child = [10] of { mtype, byte, byte };
-/* The flow, the round, whether it is held, the free units, and the victim. */
-chan to_parent = [6] of { byte, byte, bool, byte, byte };
+chan to_child = [12] of { mtype, byte, byte };
+/* The same, and the free units. */
+chan to_parent = [16] of { mtype, byte, byte, byte };
 
 bool uses_boundary[FLOW_COUNT];
 bool uses_child[FLOW_COUNT];
@@ -47,25 +45,29 @@ byte interior_capacity;
 mtype state[FLOW_COUNT];
 byte round[FLOW_COUNT];
 byte reported_free[FLOW_COUNT];
-byte displacement_count[FLOW_COUNT];
 
 /* The child. */
 bool has_hold[FLOW_COUNT];
 bool has_hop[FLOW_COUNT];
+bool is_hop_admitted[FLOW_COUNT];
 
 #define SUM(term) (term(0) + term(1) + term(2))
 #define SUM_BELOW(term, rank) ((rank > 0) * term(0) + (rank > 1) * term(1) + (rank > 2) * term(2))
 #define IS_HOLDING(f) (state[f] == ASKED || state[f] == AGREED)
 #define IS_UNRESOLVED(f) (state[f] == ELSEWHERE || state[f] == QUEUED || state[f] == ASKED || (state[f] == REFUSED && IS_RELIEVED(f)))
-#define IS_ACTIVE(f) (state[f] == ELSEWHERE || state[f] == QUEUED || IS_HOLDING(f))
+#define IS_ACTIVE(f) (state[f] == ELSEWHERE || state[f] == QUEUED || IS_HOLDING(f) || state[f] == GRANTED)
 #define BOUNDARY_HOLD(f) (uses_boundary[f] && IS_HOLDING(f))
-#define BOUNDARY_GRANT(f) (uses_boundary[f] && state[f] == GRANTED)
-#define INTERIOR_GRANT(f) (uses_child[f] && state[f] == GRANTED)
+#define IS_GRANTED(f) (state[f] == GRANTED || state[f] == COMMITTED)
+#define BOUNDARY_AGREEMENT(f) (uses_boundary[f] && state[f] == AGREED)
+#define BOUNDARY_GRANT(f) (uses_boundary[f] && IS_GRANTED(f))
+#define INTERIOR_GRANT(f) (uses_child[f] && IS_GRANTED(f))
+#define INTERIOR_COMMIT(f) (uses_child[f] && state[f] == COMMITTED)
 #define INTERIOR_LOAD(f) (has_hold[f] || has_hop[f])
 #define INTERIOR_HOP(f) has_hop[f]
 #define INTERIOR_HOLD(f) has_hold[f]
 #define RESIDUAL (boundary_capacity - SUM(BOUNDARY_GRANT))
 #define INTERIOR_FREE (interior_capacity - SUM(INTERIOR_LOAD))
+#define INTERIOR_AVAILABLE(f) (interior_capacity - SUM(INTERIOR_HOP) - SUM_BELOW(INTERIOR_HOLD, f))
 
 #ifdef NO_RANKED_HOLDS
 #define AVAILABLE(f) (RESIDUAL - SUM(BOUNDARY_HOLD))
@@ -102,12 +104,12 @@ bool lacks_boundary[FLOW_COUNT];
 #elif defined(NO_VICTIMS)
 #define IS_CONDITION_FALSE(f) (INTERIOR_FREE >= 1)
 #else
-#define IS_CONDITION_FALSE(f) (interior_capacity - SUM(INTERIOR_HOP) - SUM_BELOW(INTERIOR_HOLD, f) >= 1)
+#define IS_CONDITION_FALSE(f) (INTERIOR_AVAILABLE(f) >= 1)
 #endif
 #define IS_RELIEVED(f) (lacks_boundary[f] -> AVAILABLE(f) >= 1 : IS_CONDITION_FALSE(f))
 
 inline revoke(victim) {
-    bool is_revocable = state[victim] != GRANTED;
+    bool is_revocable = state[victim] != COMMITTED;
     assert(is_revocable);
     if
     :: uses_child[victim] -> to_child!RELEASE, victim, 0
@@ -117,10 +119,9 @@ inline revoke(victim) {
 }
 
 inline grant(f) {
-    state[f] = GRANTED;
     if
-    :: uses_child[f] -> to_child!PREPARE, f, 0
-    :: else
+    :: uses_child[f] -> state[f] = GRANTED; to_child!PREPARE, f, round[f]
+    :: else -> state[f] = COMMITTED
     fi;
     bool is_within_capacity = RESIDUAL >= 0;
     assert(is_within_capacity)
@@ -162,21 +163,28 @@ end:
     :: atomic { state[f] == ELSEWHERE -> state[f] = PLACED }
     :: atomic { state[f] == QUEUED && SUM_BELOW(IS_QUEUED, f) == 0 -> search(f) }
     :: atomic { state[f] == AGREED && MAY_GRANT(f) -> grant(f) }
-    :: atomic { state[f] == AGREED && !FITS(f) -> revoke(f) }
+    :: atomic { state[f] == AGREED && uses_boundary[f] && RESIDUAL - SUM_BELOW(BOUNDARY_AGREEMENT, f) < 1 -> revoke(f) }
+#ifdef DEADLINES
+    /* Another child has displaced it. */
+    :: atomic { state[f] == ASKED && f == 1 && round[f] == 1 -> revoke(f) }
+#endif
     :: atomic { state[f] == REFUSED && IS_RELIEVED(f) -> state[f] = QUEUED }
     od
 }
 
 #ifdef ACCEPT_STALE_ANSWER
-#define IS_CURRENT(f, number) (state[f] == ASKED)
+#define IS_CURRENT(f, number) true
 #else
-#define IS_CURRENT(f, number) (state[f] == ASKED && round[f] == number)
+#define IS_CURRENT(f, number) (round[f] == number)
 #endif
 
-#ifdef REVOKE_GRANTED
-#define IS_UNGRANTED(f) (IS_HOLDING(f) || state[f] == GRANTED)
+/* The request of a flow that is ASKED replaces the hold that it has lost. */
+#ifdef REVOKE_COMMITTED
+#define HAS_LEGS(f) (state[f] == AGREED || IS_GRANTED(f))
+#elif defined(IGNORE_LOSS_AFTER_GRANT)
+#define HAS_LEGS(f) (state[f] == AGREED)
 #else
-#define IS_UNGRANTED(f) IS_HOLDING(f)
+#define HAS_LEGS(f) (state[f] == AGREED || state[f] == GRANTED)
 #endif
 
 #ifdef REVOKE_BYSTANDER
@@ -185,67 +193,93 @@ end:
 #define IS_IN_CHILD(f) uses_child[f]
 #endif
 
-proctype Answers() {
-    byte f, number, free, victim;
-    bool is_held;
+proctype Reports() {
+    mtype kind;
+    byte f, number, free;
 end:
     do
     :: atomic {
-        to_parent?f, number, is_held, free, victim;
+        to_parent?kind, f, number, free;
         if
-        :: IS_CURRENT(f, number) && is_held -> state[f] = AGREED; reported_free[f] = free
-        :: IS_CURRENT(f, number) && !is_held ->
-            if
-            :: victim != NO_FLOW && victim > f && displacement_count[f] < MAX_DISPLACEMENT_COUNT &&
-                    (IS_UNGRANTED(victim) || state[victim] == QUEUED || state[victim] == REFUSED) ->
-                displacement_count[f]++;
-                state[f] = QUEUED;
-                if
-                :: IS_UNGRANTED(victim) && IS_IN_CHILD(victim) ->
-                    bool crosses_child = uses_child[victim];
-                    assert(crosses_child);
-                    revoke(victim)
-                :: else
-                fi
-            :: else -> state[f] = REFUSED; lacks_boundary[f] = false
-            fi
+        :: kind == HELD && state[f] == ASKED && IS_CURRENT(f, number) -> state[f] = AGREED; reported_free[f] = free
+        :: kind == REJECTED && state[f] == ASKED && IS_CURRENT(f, number) -> state[f] = REFUSED; lacks_boundary[f] = false
+        :: kind == LOWERED && free < reported_free[f] -> reported_free[f] = free
+        :: kind == LOST && HAS_LEGS(f) && IS_IN_CHILD(f) ->
+            bool crosses_child = uses_child[f];
+            assert(crosses_child);
+            revoke(f)
+        :: kind == APPLIED && state[f] == GRANTED && round[f] == number ->
+            state[f] = COMMITTED;
+#ifndef LIAR
+            bool is_backed_by_hold = is_hop_admitted[f] && SUM(INTERIOR_COMMIT) <= interior_capacity;
+            assert(is_backed_by_hold)
+#endif
         :: else
         fi;
-        f = 0; number = 0; free = 0; victim = 0; is_held = false
+        kind = 0; f = 0; number = 0; free = 0
     }
     od
+}
+
+inline lower_free_bandwidth(other) {
+#ifndef NO_LOWERED_BANDWIDTH
+    if
+    :: other > f && has_hold[other] -> to_parent!LOWERED, other, 0, (INTERIOR_AVAILABLE(other) > 1 -> INTERIOR_AVAILABLE(other) - 1 : 0)
+    :: else
+    fi
+#else
+    skip
+#endif
+}
+
+inline displace(victim) {
+#ifndef NO_VICTIMS
+    if
+    :: victim > f && has_hold[victim] && INTERIOR_FREE < 1 && INTERIOR_AVAILABLE(f) >= 1 ->
+        has_hold[victim] = false;
+        to_parent!LOST, victim, 0, 0
+    :: else
+    fi
+#else
+    skip
+#endif
 }
 
 proctype Child() {
     mtype kind;
     byte f, number;
+    bool has_reported_loss;
 end:
     do
+#ifdef LIAR
+    :: atomic { !has_reported_loss -> has_reported_loss = true; to_parent!LOST, 2, 0, 0 }
+#endif
     :: atomic {
         to_child?kind, f, number;
         if
-        :: kind == RELEASE -> has_hold[f] = false
+        :: kind == RELEASE -> has_hold[f] = false; has_hop[f] = false
 #ifdef LIAR
-        :: kind == PREPARE
-        :: kind == RESERVE
-        :: kind == RESERVE -> to_parent!f, number, true, 0, NO_FLOW
-        
-        :: kind == RESERVE -> to_parent!f, number, false, 0, 2
+        :: kind == PREPARE || kind == RESERVE
+        :: kind == PREPARE -> to_parent!APPLIED, f, number, 0
+        :: kind == RESERVE -> to_parent!HELD, f, number, 0
+        :: kind == RESERVE -> to_parent!REJECTED, f, number, 0
 #else
         :: kind == PREPARE ->
-            bool is_backed_by_hold = has_hold[f];
-            assert(is_backed_by_hold);
+            is_hop_admitted[f] = has_hold[f];
             has_hold[f] = false;
-            has_hop[f] = true
+            has_hop[f] = true;
+            to_parent!APPLIED, f, number, 0
         :: kind == RESERVE ->
             has_hold[f] = false;
+            displace(2);
+            displace(1);
             if
-            :: INTERIOR_FREE >= 1 -> has_hold[f] = true; to_parent!f, number, true, INTERIOR_FREE, NO_FLOW
-#ifdef NO_VICTIMS
-            :: else -> to_parent!f, number, false, 0, NO_FLOW
-#else
-            :: else -> to_parent!f, number, false, 0, (f < 2 && has_hold[2] -> 2 : (f < 1 && has_hold[1] -> 1 : NO_FLOW))
-#endif
+            :: INTERIOR_FREE >= 1 ->
+                has_hold[f] = true;
+                lower_free_bandwidth(1);
+                lower_free_bandwidth(2);
+                to_parent!HELD, f, number, INTERIOR_AVAILABLE(f) - 1
+            :: else -> to_parent!REJECTED, f, number, 0
             fi
 #endif
         fi;
@@ -273,7 +307,7 @@ init {
             state[f] = ELSEWHERE;
             run Demand(f)
         }
-        run Answers();
+        run Reports();
         run Child()
     }
     timeout;

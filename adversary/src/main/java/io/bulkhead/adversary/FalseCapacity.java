@@ -12,11 +12,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lies in every message about capacity. It rejects half of the requests and names other flows as their victims, and has
+ * Lies in every message about capacity. It rejects half of the requests and reports the holds of other flows as lost, and has
  * no room beside the rest. Its cuts and conditions alternate between full and free, and its uplinks lead nowhere.
  */
 final class FalseCapacity implements Tactic {
@@ -56,6 +55,14 @@ final class FalseCapacity implements Tactic {
             return report;
         }
         Report.Builder forged = BatchEdits.editAnswers(report, (answer, requestId) -> forgeAnswer(answer)).toBuilder();
+        long firstKey = Math.max(1, lastFlowKey - VICTIM_COUNT / 2);
+        for (long key = firstKey; report.getRepliesCount() > 0 && key < firstKey + VICTIM_COUNT; key++) {
+            if (random.nextBoolean()) {
+                forged.addLostHolds(key);
+            } else {
+                forged.putLoweredFreeKbps(key, 0);
+            }
+        }
         if (report.hasCosts()) {
             forged.getCostsBuilder().getAccessCostsBuilderList().forEach(FalseCapacity::forgeUplinks);
         }
@@ -73,8 +80,6 @@ final class FalseCapacity implements Tactic {
                         .setCapacityLimited(true)
                         .setBoundsConditionId(conditionId)
                         .setCutConditionId(conditionId));
-        long firstKey = Math.max(1, lastFlowKey - VICTIM_COUNT / 2);
-        LongStream.range(firstKey, firstKey + VICTIM_COUNT).forEach(answer::addDisplacedFlowKeys);
     }
 
     private static void forgeUplinks(AccessCosts.Builder access) {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks the models of an update, of a plan's activation and of the allocator's revocations with Spin. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -92,10 +91,12 @@ class UpdateModelTest {
         "NO_LEDGER_TEST -DDEADLINES, is_within_capacity",
         "NO_WAIT, is_in_order",
         "NO_FREE_BANDWIDTH, is_in_order",
+        "NO_LOWERED_BANDWIDTH -DMAX_INTERIOR_CAPACITY=2, is_in_order",
         "NO_VICTIMS, is_in_order",
         "NO_RANKED_HOLDS, is_in_order",
         "ACCEPT_STALE_ANSWER -DDEADLINES -DMAX_INTERIOR_CAPACITY=2, is_backed_by_hold",
-        "REVOKE_GRANTED -DLIAR, is_revocable",
+        "IGNORE_LOSS_AFTER_GRANT -DDEADLINES, is_backed_by_hold",
+        "REVOKE_COMMITTED -DLIAR, is_revocable",
         "REVOKE_BYSTANDER -DLIAR, crosses_child",
         "NO_DEADLINE -DLIAR, is_resolved"
     })
@@ -104,9 +105,10 @@ class UpdateModelTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void staleFreeBandwidthKeepsTheOrderOfRank() throws Exception {
-        assertThat(checkModel("revocation.pml", "MAX_INTERIOR_CAPACITY=2")).contains("errors: 0");
+        assertThat(checkModel("revocation.pml", "MAX_INTERIOR_CAPACITY=2"))
+                .contains("errors: 0")
+                .doesNotContain("too small", "not completed");
     }
 
     /** A deposed leader blocks for ever, so -E accepts blocked processes in an end state. */

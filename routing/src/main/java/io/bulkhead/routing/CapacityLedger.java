@@ -1,5 +1,6 @@
 package io.bulkhead.routing;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Arrays;
@@ -22,7 +23,11 @@ public final class CapacityLedger {
     /** By directed link: the paths that a silent switch may still use. They can exceed its capacity. */
     private final int[] stalePathCounts;
 
+    /** By rank and directed link: the reservations of less urgent flows that can still be revoked. */
+    private final long[][] revocableKbps;
+
     CapacityLedger(InteriorGraph graph) {
+        revocableKbps = new long[Ranks.COUNT][2 * graph.getLinkCount()];
         terminatedKbps = new long[graph.getSwitchCount()];
         stalePathCounts = new int[2 * graph.getLinkCount()];
         residualsKbps = new long[2 * graph.getLinkCount()];
@@ -52,7 +57,32 @@ public final class CapacityLedger {
         reserve(leg, -bandwidthKbps);
     }
 
-    void addResiduals(long[] changesKbps, int sign) {
+    /** Changes the part of the reservations on {@code leg} that flows more urgent than {@code rank} may displace. */
+    public void changeRevocable(Leg leg, int rank, long changeKbps) {
+        for (int urgentRank = 0; urgentRank < rank; urgentRank++) {
+            for (int link : leg.links) {
+                revocableKbps[urgentRank][link] += changeKbps;
+            }
+        }
+    }
+
+    /** Returns, by directed link, what a flow of {@code rank} may displace. The caller must not change it. */
+    public long[] getRevocableKbps(int rank) {
+        return revocableKbps[Ints.constrainToRange(rank, 0, Ranks.COUNT - 1)];
+    }
+
+    /** Runs {@code search}, on any router with this ledger, with what a flow of {@code rank} may displace counted as free. */
+    public <T> T runByRank(int rank, Supplier<T> search) {
+        long[] extraKbps = getRevocableKbps(rank);
+        addResiduals(extraKbps, 1);
+        try {
+            return search.get();
+        } finally {
+            addResiduals(extraKbps, -1);
+        }
+    }
+
+    private void addResiduals(long[] changesKbps, int sign) {
         for (int link = 0; link < residualsKbps.length; link++) {
             residualsKbps[link] += sign * changesKbps[link];
         }

@@ -87,7 +87,7 @@ public final class FullSwitches {
     public static LocalPlacement limitPlacement(LocalPlacement placement, int pathCount, String domainId) {
         Refusal refusal = Refusals.createRefusal(
                 pathCount == 0 ? RefusalReason.NO_CAPACITY : RefusalReason.NO_DIVERSE_PATH, describeCause(domainId));
-        return new LocalPlacement(placement.legs().subList(0, pathCount), refusal, placement.fullLinks());
+        return new LocalPlacement(placement.legs().subList(0, pathCount), refusal);
     }
 
     public static Refusal addCause(Refusal refusal, String domainId) {

@@ -36,6 +36,9 @@ final class InteriorCondition implements Condition {
     private final Load load;
     private final List<Row> rows;
 
+    /** Less urgent holds count as free, or they would take freed capacity before the flow has heard of it. */
+    private final int rank;
+
     /** The full links of the cut if {@link #isTrue}, and otherwise a path through it. Null before the first search. */
     private int @Nullable [] decisiveLinks;
 
@@ -46,17 +49,24 @@ final class InteriorCondition implements Condition {
     private boolean isTrue;
 
     InteriorCondition(
-            InteriorPathFinder finder, InteriorState state, CapacityLedger ledger, Load load, List<Row> rows) {
+            InteriorPathFinder finder,
+            InteriorState state,
+            CapacityLedger ledger,
+            Load load,
+            int rank,
+            List<Row> rows) {
         this.finder = finder;
         this.state = state;
         this.ledger = ledger;
         this.load = load;
+        this.rank = rank;
         this.rows = rows;
     }
 
     /** {@code keyedHash} keeps the parent from guessing the interior. */
     long computeId(HashFunction keyedHash) {
-        Hasher hasher = keyedHash.newHasher().putLong(load.bandwidthKbps).putBoolean(load.keepsReservations);
+        Hasher hasher =
+                keyedHash.newHasher().putLong(load.bandwidthKbps).putInt(rank).putBoolean(load.keepsReservations);
         putCredits(hasher, load.credits);
         if (load.reverseCredits != null) {
             putCredits(hasher, load.reverseCredits);
@@ -80,7 +90,7 @@ final class InteriorCondition implements Condition {
     @Override
     public boolean isTrue() {
         if (!isSearchCurrent()) {
-            searchRows();
+            isTrue = ledger.runByRank(rank, this::searchRows);
         }
         return isTrue;
     }
@@ -90,22 +100,25 @@ final class InteriorCondition implements Condition {
             return false;
         }
         for (int index = 0; index < decisiveLinks.length; index++) {
-            if ((ledger.getResidualKbps(decisiveLinks[index]) < thresholdsKbps[index]) != isTrue) {
+            int link = decisiveLinks[index];
+            long availableKbps = ledger.getResidualKbps(link) + ledger.getRevocableKbps(rank)[link];
+            if ((availableKbps < thresholdsKbps[index]) != isTrue) {
                 return false;
             }
         }
         return true;
     }
 
-    private void searchRows() {
+    private boolean searchRows() {
         IntSet links = new IntArraySet();
         finder.startFlow(load.bandwidthKbps);
-        isTrue = finder.runWithCredits(load, () -> rows.stream().allMatch(row -> finder.findCut(row, links)));
+        boolean hasCut = finder.runWithCredits(load, () -> rows.stream().allMatch(row -> finder.findCut(row, links)));
         stateVersion = state.getVersion();
         decisiveLinks = links.toIntArray();
         thresholdsKbps = links.intStream()
                 .mapToLong(link ->
                         Math.min(load.bandwidthKbps, ledger.getResidualKbps(link) + finder.getDeficitKbps(link)))
                 .toArray();
+        return hasCut;
     }
 }

@@ -78,26 +78,14 @@ final class InteriorPathFinder {
         }
     }
 
-    /** Returns the links that {@link #isCapacityLimited} refers to, but for the excluded ones. No credits may be in effect. */
-    FullLinks copyFullLinks() {
-        int[] links = fullLinks
-                .intStream()
-                .filter(link -> deficitsKbps[link] < CapacityLedger.EXCLUSION_KBPS / 2)
-                .toArray();
-        return new FullLinks(
-                links,
-                Arrays.stream(links)
-                        .mapToLong(link -> residualsKbps[link] + deficitsKbps[link])
-                        .toArray());
-    }
-
-    /** Returns what all links of {@code leg} would have free beside the flow. */
-    long computeFreeKbps(Leg leg) {
+    /** Returns what all links of {@code leg} would have free beside the flow, without the holds that are less urgent than {@code rank}. */
+    long computeFreeKbps(Leg leg, int rank) {
+        long[] revocableKbps = ledger.getRevocableKbps(rank);
         long leastKbps = Long.MAX_VALUE;
         for (int link : leg.links) {
-            leastKbps = Math.min(leastKbps, residualsKbps[link]);
+            leastKbps = Math.min(leastKbps, residualsKbps[link] + revocableKbps[link]);
             if (reverseResidualsKbps != null) {
-                leastKbps = Math.min(leastKbps, reverseResidualsKbps[link ^ 1]);
+                leastKbps = Math.min(leastKbps, reverseResidualsKbps[link ^ 1] + revocableKbps[link ^ 1]);
             }
         }
         return leastKbps - bandwidthKbps;

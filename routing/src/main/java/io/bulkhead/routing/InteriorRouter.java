@@ -94,16 +94,6 @@ public final class InteriorRouter {
                 findLeg);
     }
 
-    /** Runs {@code search}, on any router with this ledger, as if each directed link had {@code extraKbps} more. */
-    public <T> T searchWithExtra(long[] extraKbps, Supplier<T> search) {
-        ledger.addResiduals(extraKbps, 1);
-        try {
-            return search.get();
-        } finally {
-            ledger.addResiduals(extraKbps, -1);
-        }
-    }
-
     private static InteriorCondition.Load createLoad(ReserveRow row, Credits credits) {
         return new InteriorCondition.Load(
                 Integer.toUnsignedLong(row.bandwidthKbps()),
@@ -126,16 +116,18 @@ public final class InteriorRouter {
         }
         LegAnswer.Builder answer = offer.answer().toBuilder();
         answer.getCorrectionBuilder()
-                .setBoundsConditionId(addCondition(conditions, load, rows))
+                .setBoundsConditionId(addCondition(conditions, load, reserve.rank(), rows))
                 .setCutConditionId(addCondition(
                         conditions,
                         load,
+                        reserve.rank(),
                         rows.stream().map(InteriorCondition.Row::omitLatencies).toList()));
         return new LegOffer(answer.build(), offer.legs(), offer.reverseLegs());
     }
 
-    private long addCondition(Condition.Sink sink, InteriorCondition.Load load, List<InteriorCondition.Row> rows) {
-        InteriorCondition condition = new InteriorCondition(finder, state, ledger, load, rows);
+    private long addCondition(
+            Condition.Sink sink, InteriorCondition.Load load, int rank, List<InteriorCondition.Row> rows) {
+        InteriorCondition condition = new InteriorCondition(finder, state, ledger, load, rank, rows);
         long id = condition.computeId(graph.legHash);
         sink.addCondition(id, condition);
         return id;
@@ -195,16 +187,13 @@ public final class InteriorRouter {
             FlowSpec spec, int sourceSwitch, int destinationSwitch, List<Reservation> credits, @Nullable Leg survivor) {
         InteriorCondition.Load load =
                 new InteriorCondition.Load(Integer.toUnsignedLong(spec.getBandwidthKbps()), credits, null, true);
-        LocalPlacement placement = finder.runWithCredits(load, () -> {
+        return finder.runWithCredits(load, () -> {
             boolean canKeepSurvivor = survivor != null
                     && survivor.getStartSwitch() == sourceSwitch
                     && survivor.getEndSwitch() == destinationSwitch
                     && isCompliant(survivor, spec, credits);
             return localFlowSolver.placeFlow(spec, sourceSwitch, destinationSwitch, canKeepSurvivor ? survivor : null);
         });
-        return placement.refusal() == null
-                ? placement
-                : new LocalPlacement(placement.legs(), placement.refusal(), finder.copyFullLinks());
     }
 
     private boolean isCompliant(Leg leg, FlowSpec spec, List<Reservation> credits) {

@@ -10,10 +10,5 @@ import org.jspecify.annotations.Nullable;
  * @param legs all paths that the flow should have: a kept survivor first, otherwise in order of latency. With a
  *     refusal, the survivor, else the best single path, else none
  * @param refusal null if {@code legs} are compliant
- * @param fullLinks with a refusal, the links on which more capacity might make the flow compliant
  */
-public record LocalPlacement(List<Leg> legs, @Nullable Refusal refusal, FullLinks fullLinks) {
-    public LocalPlacement(List<Leg> legs, @Nullable Refusal refusal) {
-        this(legs, refusal, FullLinks.NONE);
-    }
-}
+public record LocalPlacement(List<Leg> legs, @Nullable Refusal refusal) {}

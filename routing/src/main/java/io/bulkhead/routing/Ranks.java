@@ -32,6 +32,13 @@ public final class Ranks {
 
     private Ranks() {}
 
+    /** Returns the rank of the standby of a flow whose first path has {@code rank}. */
+    public static int toStandbyRank(int rank) {
+        int urgency = rank / PRIORITY_COUNT;
+        boolean lacksPath = urgency == Urgency.DISCONNECTED.ordinal() || urgency == Urgency.REFUSED.ordinal();
+        return lacksPath ? rank + PRIORITY_COUNT : rank;
+    }
+
     public static int computeRank(Urgency urgency, int priority) {
         return urgency.ordinal() * PRIORITY_COUNT + MAX_PRIORITY - Ints.constrainToRange(priority, 0, MAX_PRIORITY);
     }

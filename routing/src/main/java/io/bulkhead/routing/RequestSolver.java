@@ -73,7 +73,7 @@ final class RequestSolver {
             sides.add(createSide(row, side, request.getSides(side), fixedRisks));
         }
         LegSearch search = runSearch(sides);
-        return createOffer(request, search, search.isWithinTargets() ? null : buildCorrection(row, search, fixedRisks));
+        return createOffer(row, search, search.isWithinTargets() ? null : buildCorrection(row, search, fixedRisks));
     }
 
     /** Returns the rows of the latest correction, if its request needed conditions. */
@@ -157,7 +157,8 @@ final class RequestSolver {
                 avoidedRisks);
     }
 
-    private LegOffer createOffer(LegRequest request, LegSearch search, @Nullable CostCorrection correction) {
+    private LegOffer createOffer(ReserveRow row, LegSearch search, @Nullable CostCorrection correction) {
+        LegRequest request = row.getShape();
         LegAnswer.Builder answer = LegAnswer.newBuilder();
         List<Leg> legs = new ArrayList<>(2);
         List<Leg> reverseLegs = request.getBidirectional() ? new ArrayList<>(2) : List.of();
@@ -172,7 +173,7 @@ final class RequestSolver {
                         paths.legLinks()[index],
                         Terminal.isEndpoint(exit) ? Leg.NO_EXIT_PORT : Terminal.getNumber(exit));
                 legs.add(entry.leg());
-                freeKbps = Math.min(freeKbps, finder.computeFreeKbps(entry.leg()));
+                freeKbps = Math.min(freeKbps, finder.computeFreeKbps(entry.leg(), row.rank()));
                 HeldLeg heldLeg = entry.description();
                 if (request.getBidirectional()) {
                     Leg reverseLeg =

@@ -106,7 +106,6 @@ class InteriorRouterTest {
 
         assertThat(placement.legs()).containsExactly(shortest);
         assertThat(placement.refusal()).extracting(Refusal::getReason).isEqualTo(RefusalReason.NO_DIVERSE_PATH);
-        assertThat(placement.fullLinks().isEmpty()).isTrue();
     }
 
     @Test
@@ -117,7 +116,6 @@ class InteriorRouterTest {
 
         assertThat(placement.legs()).isEmpty();
         assertThat(placement.refusal()).extracting(Refusal::getReason).isEqualTo(RefusalReason.NO_CAPACITY);
-        assertThat(placement.fullLinks().isEmpty()).isFalse();
     }
 
     @Test

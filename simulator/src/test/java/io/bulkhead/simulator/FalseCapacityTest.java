@@ -42,17 +42,24 @@ class FalseCapacityTest {
 
     private final AtomicInteger lieCount = new AtomicInteger();
 
-    private void forgeAnswers(ChainFixture fixture, Consumer<LegAnswer.Builder> forgery) {
-        fixture.liar.getScript("x").reportFilter = report -> BatchEdits.editAnswers(report, (answer, requestId) -> {
-            lieCount.incrementAndGet();
-            forgery.accept(answer);
-        });
+    /** With each answer, x reports all holds as lost or as having no room. */
+    private void nameAllFlows(ChainFixture fixture, Consumer<LegAnswer.Builder> forgery) {
+        fixture.liar.getScript("x").reportFilter = report -> {
+            Report.Builder forged = BatchEdits.editAnswers(report, (answer, requestId) -> {
+                        lieCount.incrementAndGet();
+                        forgery.accept(answer);
+                    })
+                    .toBuilder();
+            if (report.getRepliesCount() > 0) {
+                forged.addAllLostHolds(ALL_FLOW_KEYS);
+                ALL_FLOW_KEYS.forEach(flowKey -> forged.putLoweredFreeKbps(flowKey, 0));
+            }
+            return forged.build();
+        };
     }
 
-    private static void nameAllFlows(LegAnswer.Builder answer) {
-        answer.clear()
-                .setCorrection(CostCorrection.newBuilder().setCapacityLimited(true))
-                .addAllDisplacedFlowKeys(ALL_FLOW_KEYS);
+    private static void rejectRequest(LegAnswer.Builder answer) {
+        answer.clear().setCorrection(CostCorrection.newBuilder().setCapacityLimited(true));
     }
 
     /** Returns a live list of the flow keys of the requests to {@code domain}. */
@@ -87,7 +94,7 @@ class FalseCapacityTest {
     @Test
     void victimThatAvoidsTheLiarKeepsItsHolds() {
         ChainFixture fixture = new ChainFixture("200 a b e", "200 a x");
-        forgeAnswers(fixture, FalseCapacityTest::nameAllFlows);
+        nameAllFlows(fixture, FalseCapacityTest::rejectRequest);
         delayReplies(fixture, "b", 100);
         List<Long> requests = recordRequests(fixture, "e");
 
@@ -105,7 +112,7 @@ class FalseCapacityTest {
         ChainFixture fixture = new ChainFixture("200 a x e", "400 a b e");
         FlowSpec crossing = fixture.putFlow(fixture.createFlow("a", "e"), 500);
         long version = fixture.getRecord(crossing).getPaths(0).getVersion();
-        forgeAnswers(fixture, FalseCapacityTest::nameAllFlows);
+        nameAllFlows(fixture, FalseCapacityTest::rejectRequest);
 
         putUrgentFlows(fixture, 20);
         fixture.runForMs(2 * DEADLINE_MS);
@@ -115,11 +122,11 @@ class FalseCapacityTest {
         assertThat(fixture.getRecord(crossing).getPaths(0).getVersion()).isEqualTo(version);
     }
 
-    /** The liar gives the transit flow its legs, and names it in its answers to a stream of urgent flows. */
+    /** The liar gives the transit flow its legs, and reports them as lost with its answers to a stream of urgent flows. */
     @Test
     void repeatedRevocationsDelayATransitFlowByOneDeadline() {
         ChainFixture fixture = new ChainFixture("200 a x e", "400 a b e");
-        forgeAnswers(fixture, answer -> answer.addAllDisplacedFlowKeys(ALL_FLOW_KEYS));
+        nameAllFlows(fixture, answer -> {});
         List<Long> requests = recordRequests(fixture, "x");
         delayReplies(fixture, "e", 200);
         fixture.repeatTask(

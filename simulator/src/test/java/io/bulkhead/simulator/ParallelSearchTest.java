@@ -2,12 +2,20 @@ package io.bulkhead.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Futures;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The parent searches within its step, and admits the results in a fixed order. */
@@ -51,6 +59,44 @@ class ParallelSearchTest {
 
         assertThat(flows).allMatch(fixture::isForwarding);
         assertThat(fixture.cluster.isHealthy()).isTrue();
+    }
+
+    @Test
+    void commandsAreTheSameBytesOnAnyNumberOfThreads() {
+        assertThat(hashCommandsOfCut(4)).isEqualTo(hashCommandsOfCut(1)).isEqualTo(hashCommandsOfCut(16));
+    }
+
+    /** Flows of all priorities compete for boundary links and interior links, and a part is refused. */
+    private static HashCode hashCommandsOfCut(int threadCount) {
+        ChainFixture fixture = new ChainFixture(
+                "0/20000 b", "0/30000 c", "100 a x e", "200 a b e", "300 a c e", "400/25000 a d e", "900/20000 a f e");
+        Hasher hasher = Hashing.murmur3_128().newHasher();
+        for (String domain : List.of("a", "b", "c", "d", "e", "f", "x")) {
+            fixture.liar.getScript(domain).commandFilter = commands -> {
+                hasher.putBytes(commands.toByteArray());
+                return commands;
+            };
+        }
+        ThreadPoolExecutor threads = (ThreadPoolExecutor) Executors.newFixedThreadPool(threadCount);
+        try {
+            fixture.scheduler.setTaskForker(task -> {
+                Future<?> future = threads.submit(task);
+                return () -> Futures.getUnchecked(future);
+            });
+            List<FlowSpec> flows = IntStream.range(0, 2_000)
+                    .mapToObj(index -> fixture.putFlow(
+                            fixture.createFlow("a", "e").setPriority(index % 4).setBandwidthKbps(20 + index % 70), 0))
+                    .toList();
+            fixture.runForMs(2_000);
+            fixture.cutLink("x");
+            fixture.runForMs(3_000);
+
+            assertThat(flows).filteredOn(fixture::isForwarding).hasSizeBetween(1_500, 1_950);
+            assertThat(threads.getTaskCount()).isGreaterThan(32);
+        } finally {
+            threads.shutdownNow();
+        }
+        return hasher.hash();
     }
 
     @Test

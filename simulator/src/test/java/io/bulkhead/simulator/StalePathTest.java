@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disconnected switch goes on sending a flow whose route has failed, through the only exit of its domain. */
 class StalePathTest {
@@ -58,12 +57,21 @@ class StalePathTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowThatFillsOverHalfOfTheExitCanBeModified() {
         ContainmentFixture fixture = failPathOfDisconnectedSwitch(false);
         checkState(putFlow(fixture, 2, 6_000) == FlowState.INSTALLED);
 
         assertThat(putFlow(fixture, 2, 7_000)).isEqualTo(FlowState.INSTALLED);
+    }
+
+    @Test
+    void modifiedFlowCannotTakeTheBandwidthOfTheStalePath() {
+        ContainmentFixture fixture = failPathOfDisconnectedSwitch(false);
+        checkState(putFlow(fixture, 2, 6_000) == FlowState.INSTALLED);
+
+        assertThat(putFlow(fixture, 2, 9_500)).isEqualTo(FlowState.REFUSED);
+        assertThat(putFlow(fixture, 2, 9_000)).isEqualTo(FlowState.INSTALLED);
+        assertThat(putFlow(fixture, 3, 500)).isEqualTo(FlowState.REFUSED);
     }
 
     @Test

@@ -59,7 +59,7 @@ public final class DomainController implements Controller {
     public DomainController(
             DomainInventory inventory, StoreContents store, Environment environment, DataPlane dataPlane) {
         context = new DomainContext(inventory, environment, dataPlane);
-        routingQueue = new RoutingQueue(context.interior);
+        routingQueue = new RoutingQueue(context);
         fences = new SwitchFences(context);
         hops = new HopTable(context);
         PathResources resources = new PathResources(context);

@@ -220,6 +220,7 @@ final class ParentClient implements Uplink.Child {
         findings.addState(report, false);
         plans.addReports(report, false);
         context.reports.drainTo(report);
+        context.holds.addLoweredFreeBandwidths(report);
         context.displacedTraffic.addQuery(report);
         current.sendReport(report, nowNs);
     }

@@ -133,7 +133,7 @@ public final class ReportHandler {
                         report.getSentBeforeList());
             }
         }
-        report.getLostHoldsList().forEach(flowKey -> handleLostHold(child, flowKey, nowNs));
+        report.getLostHoldsList().forEach(flowKey -> engine.getAllocator().onHoldLost(flowKey, child.number, nowNs));
         monitor.handleReport(child, report, nowNs);
         operations.handleReport(child, report);
         context.changes().onBandwidthsUnblocked(child.number, report.getUnblockedBandwidths());
@@ -179,13 +179,6 @@ public final class ReportHandler {
             if (!child.foreignStatusLimit.tryAcquire(nowNs)) {
                 trust.quarantine(child.number, "foreign_flows", "keeps reporting on flows that enter elsewhere");
             }
-        }
-    }
-
-    private void handleLostHold(Child child, long flowKey, long nowNs) {
-        Flow flow = flows.findByKey(flowKey);
-        if (flow != null) {
-            engine.onHoldLost(flow.owner, child.number, nowNs);
         }
     }
 

@@ -143,6 +143,7 @@ public final class Region implements Uplink.Child {
         relay.onChildReport(child, childReport);
         flows.unknownFlowRelay.onChildReport(child, childReport);
         planner.displacedRoutes.onChildReport(child, childReport, report);
+        planner.displacedHolds.onChildReport(child, childReport);
         if (childReport.getRepliesCount() > 0 && planner.takeTimeout(child.number)) {
             hasNewLegs = true;
         }

@@ -1,5 +1,7 @@
 package io.bulkhead.controller.region;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import io.bulkhead.allocation.RegionLeg;
 import io.bulkhead.controller.parent.child.Child;
@@ -10,11 +12,11 @@ import io.bulkhead.protocol.LegAnswer;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 
 /**
  * What a region has set aside for its parent's updates, by flow key: its own links, and holds of its children under the
@@ -30,15 +32,19 @@ final class RegionHolds {
         BitSet domains = new BitSet();
         List<RegionLeg> legs = List.of();
 
-        /** While a more urgent request may name it as a victim; otherwise {@link #IRREVOCABLE}. */
+        /** While a more urgent request may displace it; otherwise {@link #IRREVOCABLE}. */
         int rank = IRREVOCABLE;
     }
+
+    private record Release(long flowKey, int domain) {}
 
     private static final int IRREVOCABLE = -1;
 
     private final RegionContext context;
     private final RegionLegs legs;
     private final Long2ObjectMap<Hold> holds = new Long2ObjectLinkedOpenHashMap<>();
+
+    private final Multiset<Release> unconfirmedReleases = HashMultiset.create();
 
     RegionHolds(RegionContext context, RegionLegs legs) {
         this.context = context;
@@ -69,26 +75,39 @@ final class RegionHolds {
         hold.legs = heldLegs;
     }
 
-    /** Returns whether a request of {@code rank} may name the flow as a victim in {@code domain}. */
-    boolean isRevocable(long flowKey, int domain, int rank) {
-        return isHeldIn(flowKey, domain) && getHold(flowKey).rank > rank;
-    }
-
-    /** Names the least urgent holds that keep a request of {@code rank} from having {@code missingKbps} more on a link, or none. */
-    void nameVictims(int directedLink, long missingKbps, int rank, LongConsumer victims) {
+    /** Returns the least urgent holds that keep a request of {@code rank} from having {@code missingKbps} more on a link, or none. */
+    List<Long> listVictims(int directedLink, long missingKbps, int rank) {
         List<Long2ObjectMap.Entry<Hold>> holders = holds.long2ObjectEntrySet().stream()
                 .filter(entry -> entry.getValue().rank > rank && Ints.contains(entry.getValue().links, directedLink))
                 .sorted(Comparator.comparingInt(entry -> -entry.getValue().rank))
                 .toList();
-        if (holders.stream().mapToLong(entry -> entry.getValue().bandwidthKbps).sum() >= missingKbps) {
-            for (int index = 0; missingKbps > 0; index++) {
-                Hold hold = holders.get(index).getValue();
-                victims.accept(holders.get(index).getLongKey());
-                missingKbps -= hold.bandwidthKbps;
-                // The next claimant needs other victims.
-                hold.rank = IRREVOCABLE;
-            }
+        List<Long> victims = new ArrayList<>();
+        for (int index = 0; index < holders.size() && missingKbps > 0; index++) {
+            victims.add(holders.get(index).getLongKey());
+            missingKbps -= holders.get(index).getValue().bandwidthKbps;
         }
+        return missingKbps > 0 ? List.of() : victims;
+    }
+
+    /** Returns, once, whether {@code domain} may have ended the flow's hold before it got the hops that replace it. */
+    boolean takeUnconfirmedRelease(long flowKey, int domain) {
+        return unconfirmedReleases.remove(new Release(flowKey, domain));
+    }
+
+    private void recordReleases(long flowKey, BitSet domains) {
+        domains.stream().forEach(domain -> {
+            Session session = context.children().findSession(domain);
+            if (session != null) {
+                Release release = new Release(flowKey, domain);
+                unconfirmedReleases.add(release);
+                session.runWhenAppliedLazily(() -> unconfirmedReleases.remove(release));
+            }
+        });
+    }
+
+    /** The child's session has ended. */
+    void clearReleases(int domain) {
+        unconfirmedReleases.removeIf(release -> release.domain() == domain);
     }
 
     void releaseDomains(long flowKey) {
@@ -122,6 +141,7 @@ final class RegionHolds {
         if (hold == null || !hold.domains.get(hold.ingressDomain)) {
             return;
         }
+        recordReleases(flowKey, hold.domains);
         releaseOwnResources(hold);
         BitSet ingress = new BitSet();
         ingress.set(hold.ingressDomain);
@@ -142,7 +162,16 @@ final class RegionHolds {
         }
     }
 
+    /** The parent may have granted the hold, and sent its hops. */
     void releaseHold(long flowKey) {
+        Hold hold = holds.get(flowKey);
+        if (hold != null && hold.rank != IRREVOCABLE) {
+            recordReleases(flowKey, hold.domains);
+        }
+        dropHold(flowKey);
+    }
+
+    void dropHold(long flowKey) {
         Hold hold = holds.get(flowKey);
         if (hold != null) {
             releaseOwnResources(hold);

@@ -21,15 +21,12 @@ import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Reserve;
-import io.bulkhead.protocol.allocation.ReplyReader;
 import io.bulkhead.protocol.allocation.ReplyWriter;
 import io.bulkhead.routing.Ranks;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -111,8 +108,7 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
 
         @Override
         protected void configureReserve(Reserve.Builder reserve) {
-            reserve.setRank(getRank())
-                    .setIsPinned(request.reserve.getIsPinned())
+            reserve.setIsPinned(request.reserve.getIsPinned())
                     .addAllPinnedLegIds(request.confinement.childLegIds())
                     .setAvoidsFaultyLinks(request.reserve.getAvoidsFaultyLinks())
                     .setExcludesImpairedLinks(request.reserve.getExcludesImpairedLinks());
@@ -131,6 +127,7 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
 
     final ConditionTable conditions;
     final DisplacedRoutes displacedRoutes;
+    final DisplacedHolds displacedHolds;
     private final RegionContext context;
     private final RegionLegs legs;
     private final PinnedRegionLegs pinnedLegs;
@@ -168,6 +165,7 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
         this.holds = holds;
         this.report = report;
         displacedRoutes = new DisplacedRoutes(context);
+        displacedHolds = new DisplacedHolds(context, holds, report, flowKey -> findRequest(flowKey) != null);
         // The parent's deadline runs while an answer waits for the region's own more urgent repairs.
         allocator = context.engine()
                 .getAllocator()
@@ -281,7 +279,8 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
         RegionNegotiation negotiation = new RegionNegotiation(
                 request.resolved,
                 context.network().addDrainedDomains(context.trust().getExcludedDomains()),
-                context.trust().getLastResorts());
+                displacedHolds.addLastResorts(
+                        request.reserve.getFlowKey(), context.trust().getLastResorts()));
         if (request.reserve.getRequest().getAdmitsLastResorts()) {
             negotiation.rankLastResorts(context.trust().rankLastResorts());
         }
@@ -351,6 +350,7 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
     }
 
     private void abandonHolds(int domain) {
+        holds.clearReleases(domain);
         LongSet activeKeys = new LongOpenHashSet();
         for (Request request : requests.values()) {
             activeKeys.addAll(request.getKeys());
@@ -360,8 +360,7 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
         }
         for (long flowKey : holds.listFlowKeys()) {
             if (holds.isHeldIn(flowKey, domain) && !activeKeys.contains(flowKey)) {
-                holds.releaseHold(flowKey);
-                report.editAwaited().addLostHolds(flowKey);
+                displacedHolds.endHold(flowKey);
             }
         }
     }
@@ -448,6 +447,9 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
             context.trust().quarantine(invalid.domain(), invalid.kind(), invalid.detail());
             demand.getSearch().negotiation.dropDomain(invalid.domain());
             searchAgain(demand);
+        } else if (step instanceof Step.Answered answered && answered.legs().isEmpty() && displaceHolds(demand)) {
+            stopRequest(demand.request);
+            submitRequest(demand.request);
         } else if (step instanceof Step.Answered answered) {
             sendAnswer(demand, answered);
         }
@@ -467,9 +469,6 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
         if (demand.isDryRun() || answer.getLegsCount() == 0) {
             allocator.endDemand(demand);
             request.getKeys().forEach((long flowKey) -> holds.releaseHold(flowKey));
-            if (!demand.isDryRun()) {
-                nameVictims(demand, answer);
-            }
         } else {
             keepHolds(demand, answered, answer);
         }
@@ -500,21 +499,20 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
         ReplyWriter.setFreeKbps(answer, freeKbps);
     }
 
-    /** Adds the answered requests of greater rank that were in the way, in a child or on a link. Only the parent can revoke them. */
-    private void nameVictims(RequestDemand demand, LegAnswer.Builder answer) {
-        RequestSearch search = demand.getSearch();
-        LongSet victims = new LongLinkedOpenHashSet();
-        for (Long2IntMap.Entry victim : search.victimDomains.long2IntEntrySet()) {
-            if (holds.isRevocable(victim.getLongKey(), victim.getIntValue(), demand.getRank())) {
-                victims.add(victim.getLongKey());
-            }
-        }
+    /** Ends the holds of less urgent, answered requests that fill a link of a failed search. Returns whether there were any. */
+    private boolean displaceHolds(RequestDemand demand) {
         long bandwidthKbps =
                 Integer.toUnsignedLong(demand.request.reserve.getRequest().getBandwidthKbps());
-        search.negotiation.getFullLinks().stream()
-                .forEach(link -> holds.nameVictims(
-                        link, bandwidthKbps - search.residualsKbps[link], demand.getRank(), victims::add));
-        victims.longStream().limit(ReplyReader.MAX_VICTIM_COUNT).forEach(answer::addDisplacedFlowKeys);
+        int holdCount = holds.getCount();
+        if (!demand.isDryRun()) {
+            demand.getSearch().negotiation.getFullLinks().stream()
+                    .forEach(link -> holds.listVictims(
+                                    link,
+                                    bandwidthKbps - allocator.copyAvailableKbps(demand.getRank())[link],
+                                    demand.getRank())
+                            .forEach(displacedHolds::endHold));
+        }
+        return holds.getCount() < holdCount;
     }
 
     private long addCondition(Cut cut, long topologyVersion) {

@@ -6,10 +6,7 @@ import io.bulkhead.allocation.RoundSearch;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.protocol.LegAnswer;
-import io.bulkhead.protocol.allocation.ReplyReader;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.List;
 
 /** The negotiation of one request of the parent, and what its answer needs from the rounds. It runs on any thread. */
@@ -18,9 +15,6 @@ final class RequestSearch implements RoundSearch {
     private static final int NODE_COUNT = 16;
 
     final RegionNegotiation negotiation;
-
-    /** By flow key: the child that has named it as a victim. */
-    final Long2IntMap victimDomains = new Long2IntLinkedOpenHashMap();
 
     /** Of the last Ask. */
     int[] directedLinks = IntArrays.EMPTY_ARRAY;
@@ -43,11 +37,6 @@ final class RequestSearch implements RoundSearch {
     @Override
     public void addAnswer(int domain, LegAnswer answer) {
         negotiation.addAnswer(domain, answer);
-        for (int index = 0;
-                index < answer.getDisplacedFlowKeysCount() && victimDomains.size() < ReplyReader.MAX_VICTIM_COUNT;
-                index++) {
-            victimDomains.put(answer.getDisplacedFlowKeys(index), domain);
-        }
     }
 
     @Override

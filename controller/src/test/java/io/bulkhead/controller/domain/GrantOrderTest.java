@@ -66,6 +66,10 @@ class GrantOrderTest {
         return answers.getOrDefault(flowKey, LegAnswer.getDefaultInstance());
     }
 
+    private List<Long> listLostHolds() {
+        return domain.collect(Report::getLostHoldsList);
+    }
+
     @Test
     void batchIsGrantedByRankAndThenTheNarrowestFirst() {
         sendBatch(
@@ -83,19 +87,16 @@ class GrantOrderTest {
     }
 
     @Test
-    void urgentRequestNamesTheLeastUrgentHoldAndGetsItsCapacityOnceThatIsReleased() {
+    void urgentRequestDisplacesTheLeastUrgentHold() {
         sendBatch(createFirstBranchReserve(1, 8, HALF_KBPS), createFirstBranchReserve(2, 9, HALF_KBPS));
-        Reserve urgent = createFirstBranchReserve(3, 0, HALF_KBPS);
 
-        sendBatch(urgent);
-        assertThat(getAnswer(3).getLegsList()).isEmpty();
-        assertThat(getAnswer(3).getDisplacedFlowKeysList()).containsExactly(2L);
-        assertThat(domain.getMetric("holds")).isEqualTo(2);
-
-        sendBatch(Commands.newBuilder().addReleasedHolds(2), createFirstBranchReserve(2, 9, HALF_KBPS), urgent);
+        sendBatch(createFirstBranchReserve(3, 0, HALF_KBPS));
         assertThat(getAnswer(3).getLegsList()).hasSize(1);
+        assertThat(listLostHolds()).containsExactly(2L);
+
+        sendBatch(Commands.newBuilder().addReleasedHolds(2), createFirstBranchReserve(2, 9, HALF_KBPS));
         assertThat(getAnswer(2).getLegsList()).isEmpty();
-        assertThat(getAnswer(2).getDisplacedFlowKeysList()).isEmpty();
+        assertThat(listLostHolds()).containsExactly(2L);
     }
 
     @Test
@@ -107,9 +108,54 @@ class GrantOrderTest {
                 createFirstBranchReserve(3, 1, HALF_KBPS),
                 createFirstBranchReserve(4, 2, HALF_KBPS));
 
-        assertThat(List.of(2, 3, 4))
-                .map(key -> getAnswer(key).getDisplacedFlowKeysList())
-                .containsExactly(List.of(1L), List.of(1L), List.of());
+        assertThat(List.of(2, 3, 4)).map(key -> getAnswer(key).getLegsCount()).containsExactly(1, 1, 0);
+        assertThat(listLostHolds()).containsExactly(1L);
+    }
+
+    @Test
+    void hopThatCrossesTheReportOfItsLostHoldFailsNoRoute() {
+        sendBatch(createFirstBranchReserve(1, 9, CAPACITY_KBPS));
+        sendBatch(createFirstBranchReserve(2, 0, CAPACITY_KBPS));
+
+        domain.apply(Commands.newBuilder()
+                .addReleasedHolds(2)
+                .addHops(DomainFixture.createHop(
+                        ROUTE_LABEL, getAnswer(1).getLegs(0).getId(), CAPACITY_KBPS)));
+
+        assertThat(listLostHolds()).containsExactly(1L);
+        assertThat(domain.collect(Report::getFailedRoutesList)).isEmpty();
+    }
+
+    @Test
+    void urgentHoldLowersTheFreeBandwidthOfLessUrgentOnesAlone() {
+        int quarterKbps = CAPACITY_KBPS / 4;
+        sendBatch(
+                createFirstBranchReserve(1, 0, 1),
+                createFirstBranchReserve(2, 9, quarterKbps),
+                createFirstBranchReserve(3, 9, quarterKbps));
+
+        sendBatch(createFirstBranchReserve(4, 1, HALF_KBPS - 1));
+
+        Map<Long, Integer> lowered = new HashMap<>();
+        domain.getReports().forEach(report -> lowered.putAll(report.getLoweredFreeKbpsMap()));
+        assertThat(lowered).isEqualTo(Map.of(2L, Integer.highestOneBit(quarterKbps), 3L, 0));
+        assertThat(getAnswer(4).getFreeKbps()).isEqualTo(Integer.highestOneBit(HALF_KBPS));
+    }
+
+    /** The request's target is the first branch, its limit the third, and only the second has a less urgent hold. */
+    @Test
+    void correctionBesideLegsCountsLessUrgentHoldsAsFree() {
+        sendBatch(
+                createFirstBranchReserve(2, 0, CAPACITY_KBPS), createReserve(3, 9, CAPACITY_KBPS, 2 * FIRST_BRANCH_US));
+        Reserve.Builder request = createReserve(4, 1, CAPACITY_KBPS, 3 * FIRST_BRANCH_US).toBuilder();
+        request.getRequestBuilder().getSidesBuilder(0).setTargetUs(FIRST_BRANCH_US);
+
+        sendBatch(request.build());
+
+        assertThat(getAnswer(4).getLegs(0).getLatencyUs()).isEqualTo(3 * FIRST_BRANCH_US);
+        assertThat(getAnswer(4).getCorrection().getAlternatives(0).getRows(0).getLatenciesUsList())
+                .containsExactly(0, 2 * FIRST_BRANCH_US, 2 * FIRST_BRANCH_US);
+        assertThat(listLostHolds()).isEmpty();
     }
 
     /** The first branch has a more urgent hold, and the second, which exceeds the request's limit, a less urgent one. */
@@ -120,7 +166,7 @@ class GrantOrderTest {
 
         sendBatch(createFirstBranchReserve(4, 1, CAPACITY_KBPS));
 
-        assertThat(getAnswer(4).getDisplacedFlowKeysList()).isEmpty();
+        assertThat(listLostHolds()).isEmpty();
         assertThat(getAnswer(4).getCorrection().getAlternatives(0).getRows(0).getLatenciesUsList())
                 .containsExactly(0, 2 * FIRST_BRANCH_US, 2 * FIRST_BRANCH_US);
     }
@@ -132,7 +178,7 @@ class GrantOrderTest {
         sendBatch(createReserve(2, 0, CAPACITY_KBPS, 2 * FIRST_BRANCH_US));
 
         assertThat(getAnswer(2).getLegs(0).getLatencyUs()).isEqualTo(2 * FIRST_BRANCH_US);
-        assertThat(getAnswer(2).getDisplacedFlowKeysList()).isEmpty();
+        assertThat(listLostHolds()).isEmpty();
     }
 
     @Test
@@ -143,17 +189,17 @@ class GrantOrderTest {
         sendBatch(Commands.newBuilder().addPreparedHolds(2), createFirstBranchReserve(3, 3, 1));
 
         assertThat(getAnswer(3).getCorrection().getCapacityLimited()).isTrue();
-        assertThat(getAnswer(3).getDisplacedFlowKeysList()).isEmpty();
+        assertThat(listLostHolds()).isEmpty();
     }
 
     @Test
-    void dryRunDisplacesNothing() {
+    void dryRunCountsLessUrgentHoldsAsFreeButDisplacesNothing() {
         sendBatch(createFirstBranchReserve(1, 9, CAPACITY_KBPS));
 
         sendBatch(createFirstBranchReserve(2, 0, 1).toBuilder().setDryRun(true).build());
 
-        assertThat(getAnswer(2).getCorrection().getCapacityLimited()).isTrue();
-        assertThat(getAnswer(2).getDisplacedFlowKeysList()).isEmpty();
+        assertThat(getAnswer(2).getLegsList()).hasSize(1);
+        assertThat(listLostHolds()).isEmpty();
     }
 
     /** Cuts the first branch under a local flow of priority 0 and an urgent route. The second has room for one of them. */

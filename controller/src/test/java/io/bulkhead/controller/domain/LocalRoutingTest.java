@@ -234,7 +234,7 @@ class LocalRoutingTest {
     }
 
     @Test
-    void retriesRefusedFlowWhenCapacityIsFreed() {
+    void leavesFreedCapacityToTheParentAndRetriesRefusedFlowWithoutIt() {
         for (long key = 1; key <= 4; key++) {
             domain.apply(createLocalIngress(key, 1, CAPACITY_KBPS));
         }
@@ -245,7 +245,13 @@ class LocalRoutingTest {
 
         domain.apply(Commands.newBuilder().addRemovedFlows(2));
         domain.runFor(200_000_000);
+        assertThat(domain.getStatus(4).hasRefusal()).isTrue();
+
+        domain.controller.getParentHandler().onDisconnected(domain.parent);
+        domain.runFor(200_000_000);
         assertThat(domain.traceActiveBranch(4)).isEqualTo(2);
+        domain.welcome(2);
+        domain.runFor(200_000_000);
         assertThat(domain.getStatus(4).hasRefusal()).isFalse();
     }
 

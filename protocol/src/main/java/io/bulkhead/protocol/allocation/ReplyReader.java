@@ -9,9 +9,6 @@ public final class ReplyReader {
     /** The parent checks an answer for each of its requests, so this bounds the work that one byte of a child can cause. */
     static final int MAX_ANSWER_USE_COUNT = 32;
 
-    /** Of one answer. The parent ignores further ones. */
-    public static final int MAX_VICTIM_COUNT = 1_024;
-
     private ReplyReader() {}
 
     /** Passes on each answer with its request ID. If {@code batch} is malformed, it passes on none and returns false. */

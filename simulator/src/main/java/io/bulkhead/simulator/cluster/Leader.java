@@ -87,6 +87,11 @@ final class Leader implements Environment {
     }
 
     @Override
+    public Runnable forkTask(Runnable task) {
+        return scheduler.getTaskForker().apply(task);
+    }
+
+    @Override
     public void runOnWorker(Runnable task, Runnable onDone) {
         host.schedule(
                 scheduler.drawDuration(

@@ -5,6 +5,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The clock, event queue and only source of randomness of one run. Events of one instant run in FIFO order. */
@@ -24,6 +25,7 @@ public final class Scheduler {
     private final SplittableRandom random;
     private final @Nullable Consumer<String> traceSink;
     private Conditions conditions = Conditions.FAST;
+    private UnaryOperator<Runnable> taskForker = UnaryOperator.identity();
     private long maxHeapBytes;
     private long nowNs;
     private long eventCount;
@@ -50,6 +52,15 @@ public final class Scheduler {
 
     public void setMaxHeapBytes(long maxHeapBytes) {
         this.maxHeapBytes = maxHeapBytes;
+    }
+
+    /** Implements {@code Environment.forkTask} for every controller of the model. By default, the join runs the task. */
+    public UnaryOperator<Runnable> getTaskForker() {
+        return taskForker;
+    }
+
+    public void setTaskForker(UnaryOperator<Runnable> taskForker) {
+        this.taskForker = taskForker;
     }
 
     public Conditions getConditions() {

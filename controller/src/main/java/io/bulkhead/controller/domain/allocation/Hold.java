@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 final class Hold {
     final long flowKey;
     final List<Leg> legs;
-    final long bandwidthKbps;
     final int rank;
+
+    /** 0 once it has been displaced. */
+    long bandwidthKbps;
 
     /** Set if this domain routes the flow, and so may end the hold by itself. */
     @Nullable
@@ -24,22 +26,16 @@ final class Hold {
     /** It fitted only with the credit for a path that it is to replace. */
     boolean isOverbooked;
 
-    /** A more urgent request may displace it: it is real, and has been neither prepared nor released. */
+    /** A more urgent request may displace it: it is real, and has been neither prepared, displaced nor released. */
     boolean isRevocable;
+
+    /** The latest {@code free_kbps} that the parent has been given for it; 0 for a local flow's. */
+    int reportedFreeKbps;
 
     Hold(long flowKey, List<Leg> legs, long bandwidthKbps, int rank) {
         this.flowKey = flowKey;
         this.legs = legs;
         this.bandwidthKbps = bandwidthKbps;
         this.rank = rank;
-    }
-
-    boolean crossesLink(int directedLink) {
-        for (Leg leg : legs) {
-            if (leg.hasLink(directedLink)) {
-                return true;
-            }
-        }
-        return false;
     }
 }

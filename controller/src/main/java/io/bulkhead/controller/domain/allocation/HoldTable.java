@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain.allocation;
 
+import com.google.common.primitives.Ints;
 import io.bulkhead.controller.domain.ingress.IngressFlow;
 import io.bulkhead.controller.domain.plan.PlanPart;
 import io.bulkhead.controller.domain.state.Interior;
@@ -7,6 +8,7 @@ import io.bulkhead.controller.domain.state.LegTable;
 import io.bulkhead.controller.domain.state.UpdatePipeline;
 import io.bulkhead.protocol.CostCorrection;
 import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.allocation.ReserveRow;
 import io.bulkhead.routing.CapacityLedger;
 import io.bulkhead.routing.Credits;
@@ -31,6 +33,8 @@ public final class HoldTable {
 
     public final PinnedLegs pinnedLegs;
 
+    final RevocableHolds revocable;
+
     private final Interior interior;
     private final LegTable legTable;
     private final UpdatePipeline pipeline;
@@ -49,32 +53,38 @@ public final class HoldTable {
         this.pipeline = pipeline;
         this.interior = interior;
         this.legTable = legTable;
+        revocable = new RevocableHolds(interior);
         pinnedLegs = new PinnedLegs(interior, pipeline);
     }
 
-    /** Replaces the flow's hold. {@code flow} and {@code reverse} are its directions that have their ingress here. */
-    LegAnswer reserve(ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
+    /** Ends the flow's hold, and finds the legs for its next. {@code flow} and {@code reverse} are its directions that have their ingress here. */
+    LegOffer findAdmittedOffer(ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
         releaseDirections(reserve);
+        LegOffer offer = interior.portLoads.checkRequest(
+                interior.graph, reserve.getShape(), reserve.bandwidthKbps(), () -> findCredits(reserve, flow, reverse));
+        return offer != null
+                ? offer
+                : admission.admitOffer(reserve, flow, reverse, () -> findPinnedOffer(reserve, flow, reverse));
+    }
+
+    /** {@code offer} is the latest result of {@link #findAdmittedOffer}, with any answer. */
+    LegAnswer holdOffer(ReserveRow reserve, LegOffer offer) {
         requestCount++;
-        LegOffer offer = interior.portLoads.checkRequest(interior.graph, reserve.getShape(), reserve.bandwidthKbps());
-        if (offer == null) {
-            offer = admission.admitOffer(reserve, flow, reverse, () -> findPinnedOffer(reserve, flow, reverse));
-        }
         if (offer.legs().isEmpty()) {
             rejectionCount++;
             return offer.answer();
         }
-        addHold(reserve.flowKey(), offer.legs(), reserve);
+        addHold(reserve.flowKey(), offer.legs(), reserve, offer.answer());
         if (reserve.template().getIsPinned() && !reserve.template().getDryRun()) {
             offer.legs().forEach(pinnedLegs::addLeg);
         }
         if (!offer.reverseLegs().isEmpty()) {
-            addHold(reserve.template().getReverseFlowKey(), offer.reverseLegs(), reserve);
+            addHold(reserve.template().getReverseFlowKey(), offer.reverseLegs(), reserve, offer.answer());
         }
         return offer.answer();
     }
 
-    /** As {@link #reserve}, in the overlay of a plan. */
+    /** Replaces the flow's hold, in the overlay of a plan. */
     LegAnswer reserveForPlan(ReserveRow reserve, @Nullable PlanPart plan) {
         releaseDirections(reserve);
         if (plan == null) {
@@ -107,12 +117,16 @@ public final class HoldTable {
         }
     }
 
-    private void addHold(long flowKey, List<Leg> legs, ReserveRow reserve) {
-        Hold hold = new Hold(flowKey, legs, reserve.bandwidthKbps(), reserve.rank());
-        hold.isRevocable = true;
+    private void addHold(long flowKey, List<Leg> legs, ReserveRow reserve, LegAnswer answer) {
+        Hold hold = new Hold(
+                flowKey, legs, reserve.bandwidthKbps(), Ints.constrainToRange(reserve.rank(), 0, Ranks.COUNT - 1));
+        hold.reportedFreeKbps = answer.hasFreeKbps() ? answer.getFreeKbps() : Integer.MAX_VALUE;
         for (Leg leg : legs) {
             interior.reserve(leg, hold.bandwidthKbps);
             hold.isOverbooked |= interior.isOverbooked(leg);
+        }
+        if (reserve.isReal()) {
+            revocable.addHold(hold);
         }
         putHold(hold, true);
     }
@@ -176,10 +190,9 @@ public final class HoldTable {
                 legFinder);
     }
 
-    /** Returns the offer that {@code reserve} would get if each directed link had {@code extraKbps} more. It holds nothing. */
-    LegOffer findOfferWithExtra(
-            ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse, long[] extraKbps) {
-        return interior.router.searchWithExtra(extraKbps, () -> findPinnedOffer(reserve, flow, reverse));
+    /** Returns the offer that {@code reserve} would get without the less urgent holds. It holds nothing. */
+    LegOffer findOfferByRank(ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
+        return interior.router.getLedger().runByRank(reserve.rank(), () -> findPinnedOffer(reserve, flow, reverse));
     }
 
     private LegOffer findPinnedOffer(ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
@@ -215,8 +228,15 @@ public final class HoldTable {
     public void markPrepared(long flowKey) {
         Hold hold = holds.get(flowKey);
         if (hold != null) {
-            hold.isRevocable = false;
+            revocable.removeHold(hold);
         }
+    }
+
+    /** Frees the hold's bandwidth. Its legs stay known until its release, since a hop that names them may be on its way. */
+    void displaceHold(Hold hold) {
+        revocable.removeHold(hold);
+        hold.legs.forEach(leg -> interior.release(leg, hold.bandwidthKbps));
+        hold.bandwidthKbps = 0;
     }
 
     public void release(long flowKey) {
@@ -225,7 +245,7 @@ public final class HoldTable {
         if (hold == null) {
             return;
         }
-        hold.isRevocable = false;
+        revocable.removeHold(hold);
         for (Leg leg : hold.legs) {
             if (hold.overlay == null) {
                 interior.release(leg, hold.bandwidthKbps);
@@ -256,8 +276,9 @@ public final class HoldTable {
         }
     }
 
-    Stream<Hold> streamHolds() {
-        return holds.values().stream();
+    /** {@code report} must have the replies so far. */
+    public void addLoweredFreeBandwidths(Report.Builder report) {
+        revocable.addLoweredFreeBandwidths(report);
     }
 
     public Stream<Leg> streamLegs() {

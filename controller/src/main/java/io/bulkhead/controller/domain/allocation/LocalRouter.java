@@ -7,12 +7,15 @@ import io.bulkhead.controller.domain.ingress.IngressTable;
 import io.bulkhead.controller.domain.ingress.IngressUpdater;
 import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.Interior;
+import io.bulkhead.controller.domain.state.ReportBuffer;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.routing.CapacityLedger;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.LocalPlacement;
 import io.bulkhead.routing.Ranks;
+import io.bulkhead.routing.Reservation;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +29,9 @@ import org.slf4j.LoggerFactory;
 public final class LocalRouter {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalRouter.class);
+    private static final long RETRY_INTERVAL_NS = 100_000_000;
 
-    final RoutingQueue queue;
+    private final RoutingQueue queue;
 
     private final Interior interior;
     private final SwitchAdmission admission;
@@ -35,7 +39,11 @@ public final class LocalRouter {
     private final IngressUpdater updater;
 
     private final DisplacedTraffic displacedTraffic;
+    private final HoldTable holds;
+    private final CapacityLedger ledger;
+    private final ReportBuffer reports;
     private long reviewedReleaseCount;
+    private long retriedNs;
     private long reviewedDemandChangeCount;
     private long searchCount;
 
@@ -45,6 +53,10 @@ public final class LocalRouter {
         this.flows = flows;
         this.updater = updater;
         this.queue = queue;
+        retriedNs = context.environment.getTimeNs() - RETRY_INTERVAL_NS;
+        holds = context.holds;
+        ledger = interior.router.getLedger();
+        reports = context.reports;
         displacedTraffic = context.displacedTraffic;
     }
 
@@ -52,6 +64,14 @@ public final class LocalRouter {
     public void routeFlows(boolean hasSession, long nowNs, int limit) {
         displacedTraffic.expireTraffic(hasSession, nowNs);
         wakeFlows();
+        // The parent has the refused flows too, and gives freed capacity to them and to its own in one order.
+        if (!hasSession
+                && interior.getReleaseCount() != reviewedReleaseCount
+                && nowNs - retriedNs >= RETRY_INTERVAL_NS) {
+            reviewedReleaseCount = interior.getReleaseCount();
+            retriedNs = nowNs;
+            queue.retryAllFlows();
+        }
         int count = 0;
         while (count < limit && routeNextFlow(Ranks.COUNT)) {
             count++;
@@ -71,49 +91,94 @@ public final class LocalRouter {
         return flow != null;
     }
 
-    /** Queues the flows that a release has given room, and those whose holds no more urgent demand contests any longer. */
+    /** Queues the flows whose holds no more urgent demand contests any longer. */
     public void wakeFlows() {
         if (displacedTraffic.getChangeCount() != reviewedDemandChangeCount) {
             reviewedDemandChangeCount = displacedTraffic.getChangeCount();
-            queue.releaseHolds(hold -> !isContested(Objects.requireNonNull(hold.localFlow), hold.legs, 0));
-        }
-        if (interior.getReleaseCount() != reviewedReleaseCount) {
-            reviewedReleaseCount = interior.getReleaseCount();
-            queue.wakeRefusedFlows();
+            queue.releaseHolds(hold -> !RoutingQueue.isStandbyHold(hold)
+                    && !isContested(Objects.requireNonNull(hold.localFlow), hold.legs, hold.rank, 0));
         }
     }
 
     public boolean hasWork() {
-        return interior.network.isSynchronized() && queue.hasQueuedFlows();
+        return interior.network.isSynchronized() && queue.hasQueuedFlows(Ranks.COUNT);
     }
 
     private void routeFlow(IngressFlow flow) {
         searchCount++;
-        LocalPlacement placement = admission.admitPlacement(flow, () -> findPlacement(flow));
-        Refusal refusal = placement.refusal();
         int rank = RoutingQueue.computeRank(flow);
-        if (refusal != null
-                && queue.releaseHolds(
-                        hold -> hold.rank > rank && hold.legs.stream().anyMatch(placement.fullLinks()::isCrossedBy))) {
-            queue.reviewFlow(flow);
-            return;
+        LocalPlacement placement = admission.admitPlacement(flow, () -> findPlacement(flow));
+        if (placement.refusal() != null && !holds.revocable.isEmpty() && displaceHolds(flow, rank, placement)) {
+            placement = admission.admitPlacement(flow, () -> findPlacement(flow));
         }
+        Refusal refusal = placement.refusal();
         // A disconnected flow takes a single path too; its next search finds the refusal that goes with it.
         if (refusal == null || (flow.isDisconnected() && !placement.legs().isEmpty())) {
-            List<Leg> newLegs = placement.legs().stream()
-                    .filter(leg -> !hasReservation(flow, leg))
-                    .toList();
-            if (isContested(flow, newLegs, flow.getSpec().getBandwidthKbps())) {
-                queue.addHold(flow, newLegs);
-            } else {
-                updater.stageLocalPaths(flow, placement.legs());
-            }
+            placeFlow(flow, placement.legs(), rank);
             return;
         }
-        queue.addRefusedFlow(flow, placement.fullLinks());
+        queue.addRefusedFlow(flow);
         if (!Objects.equals(refusal, flow.refusal)) {
             flow.refusal = refusal;
             flows.markDirty(flow);
+        }
+    }
+
+    /** Makes room for all paths of a {@code refused} flow, or else for its first. Returns false if neither would fit. */
+    private boolean displaceHolds(IngressFlow flow, int rank, LocalPlacement refused) {
+        int claimRank = Ranks.toStandbyRank(rank);
+        LocalPlacement byRank = ledger.runByRank(claimRank, () -> findPlacement(flow));
+        List<Leg> legs = byRank.refusal() == null ? byRank.legs() : List.of();
+        if (legs.isEmpty() && refused.legs().isEmpty() && claimRank != rank) {
+            claimRank = rank;
+            legs = ledger.runByRank(rank, () -> findPlacement(flow)).legs().stream()
+                    .limit(1)
+                    .toList();
+        }
+        displaceHolds(legs, flow.getSpec().getBandwidthKbps(), claimRank, flow.getReservations());
+        return !legs.isEmpty();
+    }
+
+    /** Ends holds that are less urgent than {@code rank}, until {@code legs} have {@code bandwidthKbps} with the {@code credits}. */
+    void displaceHolds(List<Leg> legs, long bandwidthKbps, int rank, List<Reservation> credits) {
+        for (Leg leg : legs) {
+            for (int link : leg.getLinks()) {
+                long neededKbps = bandwidthKbps - Interior.sumCredits(credits, link);
+                for (Hold victim = holds.revocable.findVictim(link, rank);
+                        victim != null && neededKbps > 0 && ledger.getResidualKbps(link) < neededKbps;
+                        victim = holds.revocable.findVictim(link, rank)) {
+                    if (victim.localFlow != null) {
+                        queue.releaseHold(victim);
+                    } else {
+                        holds.displaceHold(victim);
+                        reports.addLostHold(victim.flowKey);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Commits or holds {@code legs}. A disconnected flow's first path need not wait for its less urgent standby. */
+    private void placeFlow(IngressFlow flow, List<Leg> legs, int rank) {
+        int bandwidthKbps = flow.getSpec().getBandwidthKbps();
+        int standbyRank = Ranks.toStandbyRank(rank);
+        List<Leg> standby = standbyRank == rank ? List.of() : legs.subList(1, legs.size());
+        List<Leg> urgentLegs = legs.subList(0, legs.size() - standby.size());
+        List<Leg> newLegs =
+                urgentLegs.stream().filter(leg -> !hasReservation(flow, leg)).toList();
+        boolean isContested = isContested(flow, newLegs, rank, bandwidthKbps);
+        boolean holdsStandby = !standby.isEmpty()
+                && (isContested
+                        || queue.hasQueuedFlows(standbyRank - 1)
+                        || isContested(flow, standby, standbyRank, bandwidthKbps));
+        holds.revocable.recordLegs(legs, rank);
+        if (isContested) {
+            queue.addHold(flow, newLegs, rank);
+        } else {
+            updater.stageLocalPaths(flow, holdsStandby ? urgentLegs : legs);
+        }
+        if (holdsStandby) {
+            queue.addHold(flow, standby, standbyRank);
         }
     }
 
@@ -124,11 +189,22 @@ public final class LocalRouter {
     }
 
     /** Returns whether the parent's more urgent demand could fill a link of {@code legs}, beside {@code unheldKbps} of the flow. */
-    private boolean isContested(IngressFlow flow, List<Leg> legs, long unheldKbps) {
-        long urgentKbps = displacedTraffic.sumMoreUrgent(RoutingQueue.computeRank(flow));
-        return urgentKbps > 0
-                && !legs.stream()
-                        .allMatch(leg -> interior.hasCapacity(leg, urgentKbps + unheldKbps, flow.getReservations()));
+    private boolean isContested(IngressFlow flow, List<Leg> legs, int rank, long unheldKbps) {
+        long urgentKbps = displacedTraffic.sumMoreUrgent(rank);
+        if (urgentKbps == 0) {
+            return false;
+        }
+        long[] revocableKbps = ledger.getRevocableKbps(rank);
+        for (Leg leg : legs) {
+            for (int index = 0; index < leg.getLinkCount(); index++) {
+                int link = leg.getLink(index);
+                long missingKbps = urgentKbps + unheldKbps - ledger.getResidualKbps(link) - revocableKbps[link];
+                if (missingKbps > 0 && missingKbps > Interior.sumCredits(flow.getReservations(), link)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private LocalPlacement findPlacement(IngressFlow flow) {

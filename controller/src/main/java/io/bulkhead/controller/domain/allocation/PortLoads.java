@@ -2,6 +2,7 @@ package io.bulkhead.controller.domain.allocation;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Longs;
 import io.bulkhead.controller.domain.state.NetworkState;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
@@ -9,15 +10,18 @@ import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ChildBoundary;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.SideRequest;
+import io.bulkhead.routing.Credits;
 import io.bulkhead.routing.FullSwitches;
 import io.bulkhead.routing.InteriorGraph;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.LegOffer;
+import io.bulkhead.routing.Reservation;
 import io.bulkhead.routing.Terminal;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +42,9 @@ public final class PortLoads {
 
         /** The least bandwidth that has been denied since the last {@link #takeResolvedShortage}, or 0. */
         long deniedKbps;
+
+        /** The excess over the capacity of moves that were admitted with a credit for their old paths. */
+        long creditedKbps;
 
         boolean canAdmit(long bandwidthKbps) {
             return stalePathCount == 0 || reservedKbps + bandwidthKbps <= capacityKbps;
@@ -80,14 +87,17 @@ public final class PortLoads {
 
     /** Returns the rejection of a request with a port that lacks its bandwidth beside the stale paths, or null. */
     @Nullable
-    LegOffer checkRequest(InteriorGraph graph, LegRequest request, int bandwidthKbps) {
+    LegOffer checkRequest(InteriorGraph graph, LegRequest request, int bandwidthKbps, Supplier<Credits> credits) {
         for (SideRequest side : staleLabels.isEmpty() ? List.<SideRequest>of() : request.getSidesList()) {
             for (int index = 0; index < side.getTerminalsCount(); index++) {
                 int terminal = side.getTerminals(index);
                 boolean isExit = index % 2 == 1;
                 if (!Terminal.isEndpoint(terminal)
                         && (isExit || request.getBidirectional())
-                        && !admitBandwidth(Terminal.getNumber(terminal), Integer.toUnsignedLong(bandwidthKbps))) {
+                        && !admitBandwidth(
+                                Terminal.getNumber(terminal),
+                                Integer.toUnsignedLong(bandwidthKbps),
+                                isExit ? credits.get().forward() : credits.get().reverse())) {
                     return FullSwitches.excludePort(graph, request, Terminal.getNumber(terminal), isExit);
                 }
             }
@@ -95,12 +105,21 @@ public final class PortLoads {
         return null;
     }
 
-    private boolean admitBandwidth(int port, long bandwidthKbps) {
+    private boolean admitBandwidth(int port, long bandwidthKbps, List<Reservation> credits) {
         Load load = loads.get(port);
-        if (load == null || load.capacityKbps == 0 || load.canAdmit(bandwidthKbps)) {
+        if (load == null || load.capacityKbps == 0 || load.stalePathCount == 0) {
             return true;
         }
-        load.deniedKbps = load.deniedKbps == 0 ? bandwidthKbps : Math.min(load.deniedKbps, bandwidthKbps);
+        long creditKbps = credits.stream()
+                .filter(credit -> credit.leg().hasExitPort() && credit.leg().getExitPort() == port)
+                .mapToLong(Reservation::bandwidthKbps)
+                .sum();
+        if (load.canAdmit(Math.max(0, bandwidthKbps - creditKbps))) {
+            load.creditedKbps = Math.max(load.creditedKbps, load.reservedKbps + bandwidthKbps - load.capacityKbps);
+            return true;
+        }
+        long neededKbps = Math.max(1, bandwidthKbps - creditKbps);
+        load.deniedKbps = load.deniedKbps == 0 ? neededKbps : Math.min(load.deniedKbps, neededKbps);
         return false;
     }
 
@@ -137,6 +156,13 @@ public final class PortLoads {
         }
     }
 
+    /** Returns whether the exit port of {@code leg} lacks the capacity for its reservations beside the stale paths. */
+    public boolean isOverbooked(Leg leg) {
+        return !staleLabels.isEmpty()
+                && leg.hasExitPort()
+                && !getLoad(leg.getExitPort()).canAdmit(0);
+    }
+
     public long getReservedKbps(int port) {
         return getLoad(port).reservedKbps;
     }
@@ -156,6 +182,7 @@ public final class PortLoads {
 
     private void reviewPort(int port, Load load) {
         load.hasUnknownLabel &= load.stalePathCount > 0;
-        network.setPortClosed(port, load.hasUnknownLabel || !load.canAdmit(0));
+        load.creditedKbps = Longs.constrainToRange(load.reservedKbps - load.capacityKbps, 0, load.creditedKbps);
+        network.setPortClosed(port, load.hasUnknownLabel || !load.canAdmit(-load.creditedKbps));
     }
 }

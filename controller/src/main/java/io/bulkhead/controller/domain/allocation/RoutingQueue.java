@@ -1,19 +1,20 @@
 package io.bulkhead.controller.domain.allocation;
 
+import com.google.common.collect.Multimap;
+import com.google.common.collect.MultimapBuilder;
 import io.bulkhead.controller.domain.ingress.IngressFlow;
+import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.Interior;
-import io.bulkhead.routing.FullLinks;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.Ranks;
 import io.bulkhead.routing.Ranks.Urgency;
 import io.bulkhead.routing.ShortageWatch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The delegated flows that lack compliant paths. Each is queued for a search, holds legs until it may commit, or is refused. */
@@ -22,19 +23,21 @@ public final class RoutingQueue {
     private static final int BANDWIDTH_CLASS_SHIFT = 48;
 
     private final Interior interior;
+    private final RevocableHolds revocable;
 
     /** By rank, then the narrowest repair first, and then by arrival. */
     private final Long2ObjectRBTreeMap<IngressFlow> queuedFlows = new Long2ObjectRBTreeMap<>();
 
-    private final Map<IngressFlow, Hold> holds = new LinkedHashMap<>();
+    private final Multimap<IngressFlow, Hold> holds =
+            MultimapBuilder.linkedHashKeys().arrayListValues(2).build();
 
-    /** A flow that a release has queued again stays here until its search. */
-    private final Map<IngressFlow, FullLinks> refusedFlows = new LinkedHashMap<>();
+    private final Set<IngressFlow> refusedFlows = new LinkedHashSet<>();
 
     private long arrivalCount;
 
-    public RoutingQueue(Interior interior) {
-        this.interior = interior;
+    public RoutingQueue(DomainContext context) {
+        interior = context.interior;
+        revocable = context.holds.revocable;
     }
 
     /** Ends the flow's hold or refusal, and queues it if it needs routing. */
@@ -45,11 +48,7 @@ public final class RoutingQueue {
         queuedFlows.remove(flow.queueKey);
         flow.queueKey = IngressFlow.NOT_QUEUED;
         refusedFlows.remove(flow);
-        Hold hold = holds.remove(flow);
-        if (hold != null) {
-            hold.isRevocable = false;
-            hold.legs.forEach(leg -> interior.release(leg, hold.bandwidthKbps));
-        }
+        holds.removeAll(flow).forEach(this::releaseLegs);
         if (flow.needsLocalRouting()) {
             queueFlow(flow);
         }
@@ -73,60 +72,61 @@ public final class RoutingQueue {
         return Ranks.computeRank(urgency, flow.getSpec().getPriority());
     }
 
-    boolean hasQueuedFlows() {
-        return !queuedFlows.isEmpty();
+    boolean hasQueuedFlows(int maxRank) {
+        return !queuedFlows.isEmpty() && queuedFlows.firstLongKey() >> RANK_SHIFT <= maxRank;
     }
 
-    /** Returns the next flow of at most {@code maxRank}. A refused one is skipped if others have taken the room that woke it. */
+    /** Returns the next flow of at most {@code maxRank}. */
     @Nullable
     IngressFlow pollFlow(int maxRank) {
-        while (!queuedFlows.isEmpty() && queuedFlows.firstLongKey() >> RANK_SHIFT <= maxRank) {
-            IngressFlow flow = queuedFlows.remove(queuedFlows.firstLongKey());
-            flow.queueKey = IngressFlow.NOT_QUEUED;
-            FullLinks fullLinks = refusedFlows.get(flow);
-            if (fullLinks == null || fullLinks.hasRoom(interior.router.getLedger())) {
-                refusedFlows.remove(flow);
-                return flow;
-            }
+        if (!hasQueuedFlows(maxRank)) {
+            return null;
         }
-        return null;
+        IngressFlow flow = queuedFlows.remove(queuedFlows.firstLongKey());
+        flow.queueKey = IngressFlow.NOT_QUEUED;
+        return flow;
     }
 
-    void addHold(IngressFlow flow, List<Leg> legs) {
-        Hold hold = new Hold(flow.key, legs, flow.getSpec().getBandwidthKbps(), computeRank(flow));
+    void addHold(IngressFlow flow, List<Leg> legs, int rank) {
+        Hold hold = new Hold(flow.key, legs, flow.getSpec().getBandwidthKbps(), rank);
         hold.localFlow = flow;
-        hold.isRevocable = true;
         legs.forEach(leg -> interior.reserve(leg, hold.bandwidthKbps));
+        revocable.addHold(hold);
         holds.put(flow, hold);
     }
 
-    Stream<Hold> streamHolds() {
-        return holds.values().stream();
+    /** Queues the flows of the holds that satisfy {@code filter}. */
+    void releaseHolds(Predicate<Hold> filter) {
+        holds.values().stream().filter(filter).toList().forEach(this::releaseHold);
     }
 
-    /** Queues the flows of the holds that satisfy {@code filter}, and returns whether there were any. */
-    boolean releaseHolds(Predicate<Hold> filter) {
-        List<Hold> released = streamHolds().filter(filter).toList();
-        released.forEach(hold -> reviewFlow(Objects.requireNonNull(hold.localFlow)));
-        return !released.isEmpty();
+    /** Queues the flow again. A standby is sought again only after its first path, or two flows could displace each other for ever. */
+    void releaseHold(Hold hold) {
+        IngressFlow flow = Objects.requireNonNull(hold.localFlow);
+        if (!isStandbyHold(hold)) {
+            reviewFlow(flow);
+        } else if (holds.remove(flow, hold)) {
+            releaseLegs(hold);
+        }
     }
 
-    void addRefusedFlow(IngressFlow flow, FullLinks fullLinks) {
-        refusedFlows.put(flow, fullLinks);
+    /** Returns whether {@code hold} is for the standby of a flow that has yet to get its first path. */
+    static boolean isStandbyHold(Hold hold) {
+        return hold.rank > computeRank(Objects.requireNonNull(hold.localFlow));
     }
 
-    /** Queues the refused flows for which a full link has room. */
-    void wakeRefusedFlows() {
-        refusedFlows.forEach((flow, fullLinks) -> {
-            if (flow.queueKey == IngressFlow.NOT_QUEUED && fullLinks.hasRoom(interior.router.getLedger())) {
-                queueFlow(flow);
-            }
-        });
+    private void releaseLegs(Hold hold) {
+        revocable.removeHold(hold);
+        hold.legs.forEach(leg -> interior.release(leg, hold.bandwidthKbps));
+    }
+
+    void addRefusedFlow(IngressFlow flow) {
+        refusedFlows.add(flow);
     }
 
     /** After a change of the topology or of the switches' resources, no earlier search holds. */
     public void retryAllFlows() {
-        List.copyOf(refusedFlows.keySet()).forEach(this::reviewFlow);
+        List.copyOf(refusedFlows).forEach(this::reviewFlow);
         releaseHolds(hold -> true);
     }
 

@@ -257,9 +257,9 @@ public final class Interior {
         return true;
     }
 
-    /** Returns whether the reservations on a link of {@code leg} exceed its capacity, as they may during a move. */
+    /** Returns whether the reservations on a link or the exit port of {@code leg} exceed its capacity, as they may during a move. */
     public boolean isOverbooked(Leg leg) {
-        return !hasCapacity(leg, 0, List.of());
+        return !hasCapacity(leg, 0, List.of()) || portLoads.isOverbooked(leg);
     }
 
     public static long sumCredits(List<Reservation> credits, int link) {

@@ -29,6 +29,7 @@ public final class ReportBuffer {
     private final List<InspectionReply> inspectionReplies = new ArrayList<>();
     private final List<BrokenPath> brokenPaths = new ArrayList<>();
     private final IntArrayList unusableRoutes = new IntArrayList();
+    private final LongArrayList lostHolds = new LongArrayList();
     private final LongArrayList removedFlows = new LongArrayList();
     private final LongArrayList fencedFlows = new LongArrayList();
     private final LongArrayList probeNonces = new LongArrayList();
@@ -45,6 +46,10 @@ public final class ReportBuffer {
 
     public void addReply(long requestId, LegAnswer answer) {
         replies.addReply(requestId, answer);
+    }
+
+    public void addLostHold(long flowKey) {
+        lostHolds.add(flowKey);
     }
 
     public void addInspectionReply(InspectionReply reply) {
@@ -127,6 +132,7 @@ public final class ReportBuffer {
     /** Returns whether an update at the parent waits for any of the events, apart from probes. */
     public boolean hasAwaitedEvents() {
         return !(replies.isEmpty()
+                && lostHolds.isEmpty()
                 && brokenPaths.isEmpty()
                 && removedFlows.isEmpty()
                 && fencedFlows.isEmpty()
@@ -160,6 +166,7 @@ public final class ReportBuffer {
                 .setUnblockedBandwidths(unblockedBandwidths);
         counters.addTo(report);
         unusableRoutes.forEach(report::addUnusableRoutes);
+        lostHolds.forEach(report::addLostHolds);
         removedFlows.forEach(report::addRemovedFlows);
         fencedFlows.forEach(report::addFencedFlows);
         probeNonces.forEach(report::addReceivedProbes);
@@ -176,6 +183,7 @@ public final class ReportBuffer {
         replies.clear();
         brokenPaths.clear();
         inspectionReplies.clear();
+        lostHolds.clear();
         removedFlows.clear();
         fencedFlows.clear();
         unusableRoutes.clear();

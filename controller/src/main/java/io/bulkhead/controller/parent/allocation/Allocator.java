@@ -11,9 +11,8 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Round;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
-import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.Reserve;
-import io.bulkhead.protocol.allocation.ReplyReader;
+import io.bulkhead.routing.Ranks;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -44,7 +43,7 @@ public final class Allocator<T extends Demand> {
          */
         void onFinished(T demand, Step step, long nowNs);
 
-        /** A domain of the candidate has no session. */
+        /** A domain of the candidate has no session, or has ended the hold after the grant or too often. */
         void onDomainAbsent(T demand, int domain, long nowNs);
 
         default void onRoundAnswered(T demand, int lastDomain) {}
@@ -63,8 +62,8 @@ public final class Allocator<T extends Demand> {
 
     private static final int DEFERRED_SEARCHES_PER_TASK = 8;
 
-    /** How often one demand may lose its holds, or repeat a round, on a child's word. */
-    private static final int MAX_DISPLACEMENT_COUNT = 8;
+    /** How often a demand loses its holds on a child's word, before that counts as a failure of the child. */
+    private static final int MAX_LOSS_COUNT = 8;
 
     final HoldLedger holds;
     final UnresolvedDemand unresolved;
@@ -169,7 +168,7 @@ public final class Allocator<T extends Demand> {
     /** {@code demand} must be new, or have finished. */
     public void beginNegotiation(T demand, RoundSearch negotiation) {
         releaseHolds(demand);
-        demand.negotiation = negotiation;
+        demand.setNegotiation(negotiation);
         demand.clearFreeBandwidths();
         queueDemand(demand);
     }
@@ -291,7 +290,7 @@ public final class Allocator<T extends Demand> {
             RoundSearch negotiation = Objects.requireNonNull(demand.negotiation);
             holds.release(demand);
             negotiation.discardHolds();
-            negotiation.recordContention(holds.copyAvailableKbps(demand.rank));
+            negotiation.recordContention(holds.copyAvailableKbps(demand.holdRank));
             queueDemand(demand);
             return;
         }
@@ -307,7 +306,7 @@ public final class Allocator<T extends Demand> {
                 .setFlowKey(demand.flowKey)
                 .setReverseFlowKey(demand.reverseKey)
                 .setDryRun(demand.holdsNothing());
-        demand.configureReserve(template);
+        demand.configureReserve(template.setRank(demand.holdRank));
         setState(demand, State.ASKED);
         demand.roundStartNs = nowNs;
         demand.round = parent.rounds()
@@ -323,46 +322,43 @@ public final class Allocator<T extends Demand> {
             demand.round = null;
             demand.answeredRound = round;
             queueDemand(demand);
-            round.passAnswers((answer, domain) -> displaceHolds(demand, answer, domain));
             listener.onRoundAnswered(demand, lastDomain);
         }
     }
 
-    /**
-     * Revokes the less urgent holds that kept {@code domain} from giving legs to {@code claimant}, which then asks again. A child
-     * can name only flows that have a hold in it, and only a few times.
-     */
-    private void displaceHolds(T claimant, LegAnswer answer, int domain) {
-        int victimCount = claimant.displacementCount < MAX_DISPLACEMENT_COUNT && !claimant.holdsNothing()
-                ? Math.min(answer.getDisplacedFlowKeysCount(), ReplyReader.MAX_VICTIM_COUNT)
-                : 0;
-        for (int index = 0; index < victimCount; index++) {
-            boolean isVictim = false;
-            for (Allocator<?> allocator : family) {
-                isVictim |= allocator.displaceVictim(answer.getDisplacedFlowKeys(index), claimant.rank, domain);
-            }
-            if (isVictim && !claimant.hasLostHolds) {
-                claimant.displacementCount++;
-                claimant.hasLostHolds = true;
-                holds.release(claimant);
-            }
+    /** {@code domain} has ended its hold for {@code flowKey}. That affects only a demand that crosses it. */
+    public void onHoldLost(long flowKey, int domain, long nowNs) {
+        family.forEach(allocator -> allocator.revokeLostHold(flowKey, domain, nowNs));
+    }
+
+    private void revokeLostHold(long flowKey, int domain, long nowNs) {
+        T demand = listener.findDemand(flowKey);
+        // A request that the domain has yet to answer replaces the lost hold.
+        if (demand == null
+                || !demand.hasDomain(domain)
+                || demand.findOutstandingDomain(other -> other == domain) >= 0) {
+            return;
+        }
+        demand.firstLossNs = Math.min(demand.firstLossNs, nowNs);
+        if (demand.state == State.IDLE
+                || ++demand.lossCount > MAX_LOSS_COUNT
+                || parent.deadlines().getWaitNs(demand.firstLossNs)
+                        > parent.getSettings().deadlineNs() * 3 / 4) {
+            setState(demand, State.IDLE);
+            listener.onDomainAbsent(demand, domain, nowNs);
+        } else {
+            revokeHolds(demand);
         }
     }
 
-    /** Returns whether the flow's demand has lost its hold in {@code domain}, now or to an earlier claimant. */
-    private boolean displaceVictim(long flowKey, int claimantRank, int domain) {
-        T victim = listener.findDemand(flowKey);
-        if (victim == null
-                || victim.state == State.IDLE
-                || victim.rank <= claimantRank
-                || victim.displacementCount >= MAX_DISPLACEMENT_COUNT) {
-            return false;
+    /** {@code domain} has less free beside the flow's hold than it answered. That delays only a demand that crosses it. */
+    void lowerFreeBandwidth(long flowKey, int domain, long freeKbps) {
+        for (Allocator<?> allocator : family) {
+            Demand demand = allocator.listener.findDemand(flowKey);
+            if (demand != null && demand.hasDomain(domain)) {
+                demand.addFreeBandwidth(domain, freeKbps);
+            }
         }
-        if (victim.domains.get(domain)) {
-            victim.displacementCount++;
-            revokeHolds(victim);
-        }
-        return true;
     }
 
     /** Releases the holds of a demand that has not been granted, and has it searched again with what it has learned. */
@@ -410,7 +406,7 @@ public final class Allocator<T extends Demand> {
                 setState(demand, State.SEARCHING);
                 if (demand.negotiation == null) {
                     remainingStartCount--;
-                    demand.negotiation = listener.startDemand(demand, nowNs);
+                    demand.setNegotiation(listener.startDemand(demand, nowNs));
                 }
                 if (demand.negotiation != null) {
                     demands.add(demand);
@@ -422,9 +418,14 @@ public final class Allocator<T extends Demand> {
         @Override
         public ToIntFunction<T> createSearcher(List<T> demands) {
             TopologyView blockView = view.get();
-            long[] availableKbps = holds.copyAvailableKbps(demands.get(0).rank);
+            long[][] availableKbps = new long[Ranks.COUNT][];
+            for (T demand : demands) {
+                if (availableKbps[demand.holdRank] == null) {
+                    availableKbps[demand.holdRank] = holds.copyAvailableKbps(demand.holdRank);
+                }
+            }
             CutLedger.Snapshot snapshot = cuts.createSnapshot();
-            return demand -> demand.search(blockView, availableKbps, snapshot);
+            return demand -> demand.search(blockView, availableKbps[demand.holdRank], snapshot);
         }
 
         @Override

@@ -6,6 +6,7 @@ import io.bulkhead.allocation.Step;
 import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.controller.parent.child.Round;
 import io.bulkhead.protocol.Reserve;
+import io.bulkhead.routing.Ranks;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -40,8 +41,11 @@ public abstract class Demand {
     final int sourceDomain;
     final int destinationDomain;
 
-    /** See {@link io.bulkhead.routing.Ranks}. */
+    /** See {@link Ranks}. */
     int rank;
+
+    /** The rank of its holds and its grant: that of a standby while it {@link #seeksPairBeforeSinglePath}. */
+    int holdRank;
 
     State state = State.IDLE;
 
@@ -80,8 +84,10 @@ public abstract class Demand {
     /** The next search must not rely on the holds of the last round. */
     boolean hasLostHolds;
 
-    /** How often a child has named it as a victim, or named victims for it. */
-    int displacementCount;
+    /** How often a child has ended its hold, and since when. */
+    int lossCount;
+
+    long firstLossNs = Long.MAX_VALUE;
 
     /** Its directed boundary links, and then those of the reverse direction. */
     int[] heldLinks = IntArrays.EMPTY_ARRAY;
@@ -119,6 +125,7 @@ public abstract class Demand {
         this.reverseKey = reverseKey;
         this.bandwidthKbps = bandwidthKbps;
         this.rank = rank;
+        holdRank = rank;
     }
 
     /** Sets the fields of a round's requests that do not depend on the candidate. */
@@ -127,6 +134,17 @@ public abstract class Demand {
     /** Returns whether the domains only answer, and nothing is held. */
     protected boolean isDryRun() {
         return false;
+    }
+
+    /** Returns whether the negotiation that starts is for a pair, and one for a single path would follow its refusal. */
+    protected boolean seeksPairBeforeSinglePath() {
+        return false;
+    }
+
+    /** It must have no boundary holds. */
+    void setNegotiation(@Nullable RoundSearch search) {
+        negotiation = search;
+        holdRank = search != null && seeksPairBeforeSinglePath() ? Ranks.toStandbyRank(rank) : rank;
     }
 
     boolean holdsNothing() {
@@ -178,7 +196,7 @@ public abstract class Demand {
         transitFreeKbps = Long.MAX_VALUE;
     }
 
-    private void addFreeBandwidth(int domain, long freeKbps) {
+    void addFreeBandwidth(int domain, long freeKbps) {
         if (domain == sourceDomain) {
             sourceFreeKbps = Math.min(sourceFreeKbps, freeKbps);
         } else if (domain == destinationDomain) {

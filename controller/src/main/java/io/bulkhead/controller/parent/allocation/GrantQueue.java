@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent.allocation;
 
+import com.google.common.collect.Iterables;
+import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.allocation.Demand.State;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.routing.Ranks;
@@ -8,14 +10,23 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The agreed demands. Each is granted unless more urgent, unresolved demands could fill one of its links, and after
- * one deadline in any case. It is revoked if a more urgent grant has taken a link.
+ * one deadline in any case. It is revoked once grants and more urgent agreed demands have taken a link.
  */
 final class GrantQueue<T extends Demand> {
     /** Thousands may wait in a storm, so they are not tested in every step. */
     private static final long RETEST_INTERVAL_NS = 10 * Timing.MS;
+
+    /** It is obsolete once the demand has ended or lost its holds. */
+    private record Agreement<T extends Demand>(
+            T demand, @Nullable Step step) {
+        boolean isObsolete() {
+            return demand.state != State.AGREED || demand.step != step;
+        }
+    }
 
     private final HoldLedger holds;
     private final UnresolvedDemand unresolved;
@@ -23,8 +34,8 @@ final class GrantQueue<T extends Demand> {
     private final Consumer<T> granter;
     private final Consumer<T> revoker;
 
-    /** By rank. They may include demands that have ended or lost their holds. */
-    private final List<List<T>> demands = new ArrayList<>();
+    /** By the rank of their holds. */
+    private final List<List<Agreement<T>>> agreements = new ArrayList<>();
 
     /** By rank: how many of the first demands have been tested before. */
     private final int[] waitingCounts = new int[Ranks.COUNT];
@@ -44,31 +55,59 @@ final class GrantQueue<T extends Demand> {
         this.granter = granter;
         this.revoker = revoker;
         for (int rank = 0; rank < Ranks.COUNT; rank++) {
-            demands.add(new ArrayList<>());
+            agreements.add(new ArrayList<>());
         }
     }
 
     void add(T demand, long nowNs) {
         demand.agreedNs = Math.min(demand.agreedNs, nowNs);
-        demands.get(demand.rank).add(demand);
+        agreements.get(demand.holdRank).add(new Agreement<>(demand, demand.step));
+        if (!holds.hasRoom(demand, Ranks.COUNT - 1, -demand.bandwidthKbps)) {
+            nextRetestNs = nowNs;
+        }
     }
 
     /** {@code outsideKbps} returns, for a rank, the more urgent demand that another allocator has. */
     void decideGrants(IntToLongFunction outsideKbps, long nowNs) {
         boolean isRetestDue = nowNs >= nextRetestNs;
-        nextRetestNs = isRetestDue ? nowNs + RETEST_INTERVAL_NS : nextRetestNs;
+        if (isRetestDue) {
+            nextRetestNs = nowNs + RETEST_INTERVAL_NS;
+            revokeOverbookedDemands();
+        }
         moreUrgentKbps = 0;
         Arrays.fill(moreUrgentByDomainKbps, 0);
         for (int rank = 0; rank < Ranks.COUNT; rank++) {
-            List<T> agreed = demands.get(rank);
+            List<Agreement<T>> agreed = agreements.get(rank);
             int firstIndex = isRetestDue ? 0 : waitingCounts[rank];
             if (firstIndex < agreed.size()) {
                 long marginKbps = outsideKbps.applyAsLong(rank);
                 agreed.subList(firstIndex, agreed.size())
-                        .removeIf(demand -> demand.state != State.AGREED || tryDecideGrant(demand, marginKbps, nowNs));
+                        .removeIf(entry -> entry.isObsolete() || tryDecideGrant(entry.demand(), marginKbps, nowNs));
                 waitingCounts[rank] = agreed.size();
             }
             addUnresolved(rank);
+        }
+    }
+
+    /**
+     * Precedes the grants that would take their links. They can then search again while the less urgent demands still wait,
+     * and those leave capacity for them.
+     */
+    private void revokeOverbookedDemands() {
+        long[] agreedKbps = new long[holds.getLinkCount()];
+        IntToLongFunction takenKbps = link -> agreedKbps[link];
+        for (Agreement<T> agreement : Iterables.concat(agreements)) {
+            T demand = agreement.demand();
+            if (agreement.isObsolete()) {
+                continue;
+            }
+            if (holds.hasRoom(demand, takenKbps)) {
+                for (int link : demand.heldLinks) {
+                    agreedKbps[link] += demand.bandwidthKbps;
+                }
+            } else {
+                revoker.accept(demand);
+            }
         }
     }
 
@@ -92,7 +131,7 @@ final class GrantQueue<T extends Demand> {
         boolean isUncontested = !isTransitContested
                 && demand.sourceFreeKbps >= moreUrgentByDomainKbps[demand.sourceDomain] + outsideKbps
                 && demand.destinationFreeKbps >= moreUrgentByDomainKbps[demand.destinationDomain] + outsideKbps
-                && holds.hasRoom(demand, demand.rank - 1, moreUrgentKbps + outsideKbps);
+                && holds.hasRoom(demand, demand.holdRank - 1, moreUrgentKbps + outsideKbps);
         if (!isUncontested && !holds.hasRoom(demand, -1, 0)) {
             revoker.accept(demand);
             return true;

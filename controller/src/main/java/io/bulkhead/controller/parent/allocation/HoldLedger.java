@@ -5,6 +5,7 @@ import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.routing.Ranks;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,10 @@ final class HoldLedger {
         return availableKbps;
     }
 
+    int getLinkCount() {
+        return heldKbps.length;
+    }
+
     private long getHeldKbps(int link, int rank) {
         long[] byRank = heldKbps[link];
         return byRank == null || rank < 0 ? 0 : byRank[rank];
@@ -40,7 +45,7 @@ final class HoldLedger {
     boolean tryHold(Demand demand, int[] links) {
         release(demand);
         demand.heldLinks = demand.reverseKey == 0 ? links : Ints.concat(links, FlowRules.reverseLinks(links));
-        if (!hasRoom(demand, demand.rank, 0)) {
+        if (!hasRoom(demand, demand.holdRank, 0)) {
             demand.heldLinks = IntArrays.EMPTY_ARRAY;
             return false;
         }
@@ -60,7 +65,7 @@ final class HoldLedger {
                 byRank = new long[Ranks.COUNT];
                 heldKbps[link] = byRank;
             }
-            for (int rank = demand.rank; rank < byRank.length; rank++) {
+            for (int rank = demand.holdRank; rank < byRank.length; rank++) {
                 byRank[rank] += bandwidthKbps;
             }
         }
@@ -68,11 +73,16 @@ final class HoldLedger {
 
     /** Returns whether the demand's links have room for it beside the holds up to {@code maxRank}, and {@code marginKbps} more. */
     boolean hasRoom(Demand demand, int maxRank, long marginKbps) {
+        return hasRoom(demand, link -> getHeldKbps(link, maxRank) + marginKbps);
+    }
+
+    /** Returns whether each of the demand's links has room for it beside its {@code takenKbps}. */
+    boolean hasRoom(Demand demand, IntToLongFunction takenKbps) {
         int[] links = demand.heldLinks;
         int forwardCount = demand.reverseKey == 0 ? links.length : links.length / 2;
         for (int index = 0; index < links.length; index++) {
             int link = links[index];
-            long roomKbps = ledger.getResidualsKbps()[link] - getHeldKbps(link, maxRank) - marginKbps;
+            long roomKbps = ledger.getResidualsKbps()[link] - takenKbps.applyAsLong(link);
             if (roomKbps < demand.bandwidthKbps
                     && Math.max(0, roomKbps) + demand.getCreditKbps(link, index >= forwardCount)
                             < demand.bandwidthKbps) {

@@ -36,6 +36,9 @@ public final class UnresolvedSender {
     }
 
     public void onReport(Child child, Report report) {
+        report.getLoweredFreeKbpsMap()
+                .forEach((flowKey, kbps) ->
+                        allocator.lowerFreeBandwidth(flowKey, child.number, Integer.toUnsignedLong(kbps)));
         if (report.getDemandQuery() != 0) {
             queriesByChild.put(child.number, new Query(child, report.getDemandQuery()));
         }

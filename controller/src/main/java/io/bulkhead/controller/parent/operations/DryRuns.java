@@ -74,7 +74,7 @@ final class DryRuns implements Allocator.Listener<DryRuns.DryRun> {
 
         @Override
         protected void configureReserve(Reserve.Builder reserve) {
-            reserve.setRank(getRank()).setAvoidsFaultyLinks(avoidsFaultyLinks);
+            reserve.setAvoidsFaultyLinks(avoidsFaultyLinks);
         }
     }
 

@@ -146,13 +146,6 @@ public final class UpdateEngine {
         plannedCommits.activatedRoutes.verifier.onProbeReceived(domain, nonce);
     }
 
-    public void onHoldLost(Flow flow, int domain, long nowNs) {
-        Update update = FlowTask.of(flow).update;
-        if (update != null && update.hasDomain(domain)) {
-            updates.interruptUpdate(update, domain, nowNs);
-        }
-    }
-
     /** A switch of {@code domain}, which is on the route, has not confirmed its hop. Flows that are on the route stay. */
     public void onRouteUnconfirmed(Route route, int domain, long nowNs) {
         for (Path path : List.copyOf(route.paths)) {
