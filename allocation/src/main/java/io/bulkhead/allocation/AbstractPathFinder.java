@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Searches one view for paths between the endpoints of one flow, whose domains must be available. */
 final class AbstractPathFinder implements PairSearch.PathFinder {
     final PathRisks risks;
-    private final SearchGraph graph;
+    final SearchGraph graph;
     private final End source;
     private final End destination;
     private final int directUs;

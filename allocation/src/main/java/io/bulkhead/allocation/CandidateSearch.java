@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a flow's next candidate from the advertised costs and the findings so far, or explains why there is none. */
 final class CandidateSearch {
+    final SearchHints hints = new SearchHints();
+
+    /** Of the latest search for new paths, if it has failed. */
+    Obstacles obstacles = new Obstacles();
+
     private final Demand demand;
     private final Options options;
     private final Findings findings;
@@ -85,7 +90,7 @@ final class CandidateSearch {
 
     @Nullable
     Candidate findPartner(TopologyView view, IntPredicate hasCapacity, PathRecord survivor, int maxLatencyUs) {
-        return findPartner(new AbstractPathFinder(demand, view, hasCapacity), survivor, maxLatencyUs);
+        return findPartner(createFinder(view, hasCapacity), survivor, maxLatencyUs);
     }
 
     private @Nullable Candidate findPartner(AbstractPathFinder finder, PathRecord survivor, int maxLatencyUs) {
@@ -104,7 +109,7 @@ final class CandidateSearch {
 
     @Nullable
     Candidate findCandidate(TopologyView view, IntPredicate hasCapacity) {
-        AbstractPathFinder finder = new AbstractPathFinder(demand, view, hasCapacity);
+        AbstractPathFinder finder = createFinder(view, hasCapacity);
         Candidate candidate = findPaths(finder, getConstraints());
         // A transit domain must not be able to exhaust the search for paths that could avoid it.
         while (truncated && dropCostliestDomain()) {
@@ -117,8 +122,12 @@ final class CandidateSearch {
     /** Returns null if there is no candidate, or if {@link #isTruncated} after a few branches. */
     @Nullable
     Candidate findCandidateBriefly(TopologyView view, IntPredicate hasCapacity) {
-        AbstractPathFinder finder = new AbstractPathFinder(demand, view, hasCapacity);
+        AbstractPathFinder finder = createFinder(view, hasCapacity);
         return findPaths(finder, getConstraints(), PairSearch.NO_TOTAL_LIMIT, PairSearch.BRIEF_NODE_COUNT);
+    }
+
+    private AbstractPathFinder createFinder(TopologyView view, IntPredicate hasCapacity) {
+        return new AbstractPathFinder(demand, new SearchGraph(view, hasCapacity, FlowCuts.NONE, hints));
     }
 
     /** Returns what holds for every path of the flow, whatever its partner. */
@@ -169,7 +178,8 @@ final class CandidateSearch {
             return findSinglePath(finder, constraints, Math.min(maxTotalUs, demand.boundUs()));
         }
         PairSearch search = new PairSearch(demand, finder, finder.risks, findings, maxTotalUs, maxNodeCount);
-        Candidate candidate = search.findPair(findings.applyUnconditionalBounds(constraints, false));
+        Candidate candidate = search.findPair(findings.applyUnconditionalBounds(constraints, false), finder.graph);
+        obstacles = search.getObstacles();
         truncated = candidate == null && search.isTruncated();
         nodeCount += search.getNodeCount();
         return candidate;
@@ -177,6 +187,11 @@ final class CandidateSearch {
 
     private @Nullable Candidate findSinglePath(AbstractPathFinder finder, PathConstraints constraints, int limitUs) {
         AbstractPath path = finder.findPath(findings.applyUnconditionalBounds(constraints, true), limitUs);
+        if (path == null) {
+            obstacles = new Obstacles();
+            obstacles.branchedCorrections.addAll(findings.corrections);
+            finder.graph.addObstacles(obstacles);
+        }
         return path == null ? null : new Candidate(demand, List.of(path), List.of(constraints));
     }
 

@@ -2,10 +2,13 @@ package io.bulkhead.allocation;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.Condition;
-import io.bulkhead.routing.IntSets;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The capacity that a flow lacks: these boundary links are too full for it, and these {@link Condition}s of children are true. */
 public final class Cut {
@@ -13,56 +16,85 @@ public final class Cut {
         boolean isTrue(int domain, long conditionId);
     }
 
+    /** Hears of the parts of a cut that no longer hold. */
+    public interface LapseListener {
+        void onConditionFalse(int domain, long conditionId);
+
+        void onLinkFree(int directedLink);
+    }
+
     record ChildCondition(int domain, long id) {}
 
-    private final RequestFactory requests;
+    public static final Cut NONE = new Cut();
 
-    private final int[] directedLinks;
-    private final int[] domains;
-    private final long[] conditionIds;
+    /**
+     * Three values for each link: its number, the residual at which the flow fits, and the same for the opposite direction.
+     * From {@link #conditionsOffset} on, two for each condition: its domain and its ID. Thousands of cuts are tested at a time,
+     * and one array costs one cache miss.
+     */
+    private final long[] values;
+
+    private final int conditionsOffset;
+
+    private Cut() {
+        values = new long[0];
+        conditionsOffset = 0;
+    }
 
     Cut(RequestFactory requests, BitSet directedLinks, List<ChildCondition> conditions) {
-        this.requests = requests;
-
-        this.directedLinks = directedLinks.stream().toArray();
-        domains = conditions.stream().mapToInt(ChildCondition::domain).toArray();
-        conditionIds = conditions.stream().mapToLong(ChildCondition::id).toArray();
+        conditionsOffset = 3 * directedLinks.cardinality();
+        values = new long[conditionsOffset + 2 * conditions.size()];
+        long bandwidthKbps = requests.demand().bandwidthKbps();
+        List<PathRecord> reversePaths = requests.related().reversePaths();
+        int index = 0;
+        for (int link = directedLinks.nextSetBit(0); link >= 0; link = directedLinks.nextSetBit(link + 1)) {
+            values[index++] = link;
+            values[index++] = bandwidthKbps - RequestFactory.sumCreditsKbps(requests.heldPaths(), link);
+            values[index++] = requests.demand().spec().getBidirectional()
+                    ? bandwidthKbps - RequestFactory.sumCreditsKbps(reversePaths, link ^ 1)
+                    : Long.MIN_VALUE;
+        }
+        for (ChildCondition condition : conditions) {
+            values[index++] = condition.domain;
+            values[index++] = condition.id;
+        }
     }
 
-    /** Returns one of its directed links that has room in {@code residualsKbps}, or -1. */
-    public int findRelievedLink(long[] residualsKbps) {
-        return directedLinks.length == 0
-                ? -1
-                : IntSets.findMatch(directedLinks, requests.createCapacityTest(residualsKbps, IntSets.EMPTY));
+    boolean hasLinks() {
+        return conditionsOffset > 0;
     }
 
-    /** Returns a domain whose condition is false, or -1. It tests every condition. */
-    public int findRelievedDomain(ConditionTest conditions) {
-        int relievedDomain = -1;
-        for (int index = 0; index < domains.length; index++) {
-            if (!conditions.isTrue(domains[index], conditionIds[index])) {
-                relievedDomain = domains[index];
+    boolean hasDirectedLink(int directedLink) {
+        return IntStream.range(0, conditionsOffset / 3).anyMatch(index -> values[3 * index] == directedLink);
+    }
+
+    /** Tests every condition, and every link against {@code residualsKbps}. Returns whether any has lapsed. */
+    public boolean findLapses(ConditionTest conditions, long[] residualsKbps, @Nullable LapseListener listener) {
+        boolean hasLapsed = false;
+        for (int index = 0; index < conditionsOffset; index += 3) {
+            int link = (int) values[index];
+            if (residualsKbps[link] >= values[index + 1] && residualsKbps[link ^ 1] >= values[index + 2]) {
+                hasLapsed = true;
+                if (listener != null) {
+                    listener.onLinkFree(link);
+                }
             }
         }
-        return relievedDomain;
+        for (int index = conditionsOffset; index < values.length; index += 2) {
+            if (!conditions.isTrue((int) values[index], values[index + 1])) {
+                hasLapsed = true;
+                if (listener != null) {
+                    listener.onConditionFalse((int) values[index], values[index + 1]);
+                }
+            }
+        }
+        return hasLapsed;
     }
 
     /** Returns a hash of what it says, which flows with the same bandwidth and credits share. */
     public long computeId() {
-        Hasher hasher = Hashing.sha256()
-                .newHasher()
-                .putLong(requests.demand().bandwidthKbps())
-                .putBoolean(requests.demand().spec().getBidirectional())
-                .putBoolean(requests.keepsReservations())
-                .putInt(directedLinks.length);
-        for (int link : directedLinks) {
-            hasher.putInt(link)
-                    .putLong(RequestFactory.sumCreditsKbps(requests.heldPaths(), link))
-                    .putLong(RequestFactory.sumCreditsKbps(requests.related().reversePaths(), link ^ 1));
-        }
-        for (int index = 0; index < domains.length; index++) {
-            hasher.putInt(domains[index]).putLong(conditionIds[index]);
-        }
+        Hasher hasher = Hashing.sha256().newHasher().putInt(conditionsOffset);
+        Arrays.stream(values).forEach(hasher::putLong);
         return hasher.hash().asLong();
     }
 }

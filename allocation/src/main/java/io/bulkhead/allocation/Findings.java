@@ -8,9 +8,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the answers of one negotiation have shown beyond the advertised costs. */
 final class Findings {
@@ -103,6 +104,9 @@ final class Findings {
     /** The premises must be for the same requests. */
     void addPremises(List<Premise> added, List<SrlgConflict> conflicts) {
         for (Premise premise : added) {
+            if (hasPremise(premise)) {
+                continue;
+            }
             premises.add(premise);
             corrections.add(premise.bounds());
             if (premise.isCapacityLimited()) {
@@ -112,13 +116,24 @@ final class Findings {
         conflicts.stream().filter(conflict -> !srlgConflicts.contains(conflict)).forEach(this::addSrlgConflict);
     }
 
-    /** Returns {@link #premises}, and one more for each correction that has conditions. */
-    List<Premise> listPremises(Function<CorrectedRequest, Premise> converter) {
+    boolean hasPremise(Premise premise) {
+        for (Premise known : premises) {
+            if (known.hasSameCondition(premise)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns {@link #premises}, and one more for each correction that has conditions, as far as {@code obstacles} include them. */
+    List<Premise> listPremises(Obstacles obstacles, IntFunction<@Nullable PremiseScope> findScope) {
         return Stream.concat(
-                        premises.stream(),
+                        premises.stream().filter(premise -> obstacles.includesCorrection(premise.bounds())),
                         correctedRequests.stream()
-                                .filter(CorrectedRequest::hasConditions)
-                                .map(converter))
+                                .filter(request ->
+                                        request.hasConditions() && obstacles.includesCorrection(request.bounds()))
+                                .map(request -> Premise.of(
+                                        request.correction(), request.bounds(), findScope.apply(request.domain()))))
                 .toList();
     }
 

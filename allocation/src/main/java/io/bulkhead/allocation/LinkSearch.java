@@ -5,6 +5,7 @@ import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.Latency;
 import io.bulkhead.routing.LongMinHeap;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,9 @@ final class LinkSearch {
     private final int[] dominators;
 
     private final int[] dominatorCounts;
+
+    /** The links into the goal's domain that the estimates count as closed for their capacity. */
+    private final IntArrayList fullEntries = new IntArrayList();
 
     // The present search.
     private SearchGraph graph;
@@ -141,6 +145,7 @@ final class LinkSearch {
             penalties.load(graph.view, penalized);
         }
         hasMetFullEntry = false;
+        fullEntries.clear();
         selectGoalTree();
         restartSearch();
         return this;
@@ -168,10 +173,11 @@ final class LinkSearch {
         int hash = goalDomain;
         for (int port = 0; port < exits.length; port++) {
             int entry = exits[port] ^ 1;
-            if (constraints.avoidsLink(entry)
-                    || !graph.view.isUsable(entry)
-                    || (hasMetFullEntry && lastLegsUs[port] <= limitUs && !hasCapacity(entry))) {
+            if (constraints.avoidsLink(entry) || !graph.view.isUsable(entry)) {
                 lastLegsUs[port] = Latency.UNREACHABLE;
+            } else if (hasMetFullEntry && lastLegsUs[port] <= limitUs && !hasCapacity(entry)) {
+                lastLegsUs[port] = Latency.UNREACHABLE;
+                fullEntries.add(entry);
             }
             hash = 31 * hash + lastLegsUs[port];
         }
@@ -331,9 +337,14 @@ final class LinkSearch {
         }
     }
 
+    private boolean isAvoided(int exit) {
+        int domain = topology.fromDomains[exit ^ 1];
+        return constraints.avoidsLink(exit)
+                || (goalTree != null && domain != goalDomain && constraints.avoidsDomain(domain));
+    }
+
     private boolean canUse(int exit, int domain) {
-        if (constraints.avoidsLink(exit)
-                || (goalTree != null && domain != goalDomain && constraints.avoidsDomain(domain))) {
+        if (isAvoided(exit)) {
             return false;
         }
         boolean hasCapacity = hasCapacity(exit);
@@ -365,6 +376,21 @@ final class LinkSearch {
 
     private int getDistanceUs(int node) {
         return costs[node] == NO_COST || costs[node] < 0 ? Latency.UNREACHABLE : getLatencyUs(costs[node]);
+    }
+
+    /** Adds what a search that has ended without a path depended on. */
+    void addObstacles(Obstacles obstacles) {
+        obstacles.domains.set(origin.domain);
+        obstacles.domains.set(goalDomain);
+        for (int index = 0; index < labelledCount; index++) {
+            int node = labelledNodes[index];
+            if (node < originNode && costs[node] >= 0) {
+                obstacles.domains.set(topology.fromDomains[node ^ 1]);
+            } else if (node < originNode && !isAvoided(node)) {
+                obstacles.fullLinks.set(isInbound ? node ^ 1 : node);
+            }
+        }
+        fullEntries.forEach((int entry) -> obstacles.fullLinks.set(isInbound ? entry ^ 1 : entry));
     }
 
     /** Returns the path of a search that has ended, in the direction of the traffic, or null if there is none. */

@@ -57,6 +57,7 @@ public final class Negotiation implements RoundSearch {
     private final Options options;
     private final RelatedPaths related;
     private Shortage earlier = Shortage.NONE;
+    private Planner.@Nullable Lender lender;
     private boolean needsConditions;
     private @Nullable TopologyView outsideView;
     private @Nullable Planner planner;
@@ -76,6 +77,11 @@ public final class Negotiation implements RoundSearch {
     /** Before the first {@code advance}, takes over what an earlier refusal of the flow has learned, if the search is the same. */
     public void assumePremises(Shortage shortage) {
         earlier = shortage;
+    }
+
+    /** Before the first {@code advance}, lets {@link #advanceBriefly} use the premises that {@code pool} has for {@code rank}. */
+    public void borrowPremises(PremisePool pool, int rank) {
+        lender = new Planner.Lender(pool, rank);
     }
 
     /** Before the first {@code advance}, has the children say under which conditions their corrections hold. */
@@ -154,7 +160,13 @@ public final class Negotiation implements RoundSearch {
     private Planner getPlanner(TopologyView view) {
         if (planner == null) {
             planner = new Planner(
-                    Demand.resolveSpec(view.topology, spec), options, related, earlier, needsConditions, outsideView);
+                    Demand.resolveSpec(view.topology, spec),
+                    options,
+                    related,
+                    earlier,
+                    lender,
+                    needsConditions,
+                    outsideView);
         }
         return planner;
     }

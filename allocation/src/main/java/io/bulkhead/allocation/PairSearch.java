@@ -2,12 +2,17 @@ package io.bulkhead.allocation;
 
 import io.bulkhead.allocation.Correction.Alternative;
 import io.bulkhead.allocation.Findings.SrlgConflict;
+import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.IntSets;
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +58,13 @@ final class PairSearch {
     private final int maxTotalUs;
     private final int maxNodeCount;
     private @Nullable List<Leaf> leaves;
+
+    /** Null if the sides differ in their terminals. */
+    private @Nullable SearchGraph graph;
+
+    private PathConstraints rootLimits = PathConstraints.NONE;
+    private Obstacles obstacles = new Obstacles();
+    private final Set<Correction> probed = new ObjectArraySet<>();
     private int leastLatencyUs;
     private int nodeCount;
 
@@ -69,17 +81,27 @@ final class PairSearch {
         this.risks = risks;
         for (Correction correction : findings.corrections) {
             if (!correction.isUnconditional()) {
-                branchings.add(new Branching(correction));
-                branchings.add(new Branching(correction.swapSides()));
+                branchings.add(new Branching(correction, correction));
+                branchings.add(new Branching(correction.swapSides(), correction));
             }
         }
     }
 
-    /** Returns null if no pair exists under {@code constraints}, or if {@link #isTruncated}. */
+    /** Returns null if no pair exists under {@code constraints}, or if {@link #isTruncated}. The finder must search {@code finderGraph}. */
     @Nullable
-    Candidate findPair(PathConstraints constraints) {
+    Candidate findPair(PathConstraints constraints, SearchGraph finderGraph) {
+        graph = finderGraph;
+        rootLimits = constraints;
+        SearchHints hints = finderGraph.hints;
+        if ((hints.bottleneck != null && isBottleneck(hints.bottleneck))
+                || findings.corrections.stream()
+                        .anyMatch(correction ->
+                                correction.domain() == hints.bottleneckDomain && isBottleneck(correction))) {
+            return null;
+        }
         AbstractPath shortest = finder.findPath(0, constraints, Math.min(demand.boundUs(), maxTotalUs / 2), null);
         if (shortest == null) {
+            finderGraph.addObstacles(obstacles);
             return null;
         }
         leastLatencyUs = shortest.latencyUs;
@@ -103,7 +125,61 @@ final class PairSearch {
     private void addLeaf(PathConstraints firstLimits, PathConstraints secondLimits, int failedSide) {
         if (leaves != null) {
             leaves.add(new Leaf(List.of(firstLimits, secondLimits), failedSide));
+        } else {
+            Objects.requireNonNull(graph).addObstacles(obstacles);
         }
+    }
+
+    /** Returns what a search that has found no pair depends on. */
+    Obstacles getObstacles() {
+        return obstacles;
+    }
+
+    /**
+     * Ends the search if no path at all avoids a risk. Without latency bounds, most flows that lack a pair have such a risk
+     * (Menger's theorem), and one failed search is a much smaller proof than a tree of them.
+     */
+    private boolean isBottleneck(UnaryOperator<PathConstraints> avoidRisk) {
+        Obstacles proof = new Obstacles();
+        boolean isBottleneck = lacksPath(avoidRisk.apply(rootLimits), proof);
+        if (isBottleneck) {
+            endSearch(proof).bottleneck = avoidRisk;
+        }
+        return isBottleneck;
+    }
+
+    /** The same for a risk inside a domain: each alternative of its correction leaves one side without a path. */
+    private boolean isBottleneck(Correction correction) {
+        Obstacles proof = new Obstacles();
+        proof.branchedCorrections.add(correction);
+        boolean isBottleneck = !correction.isUnconditional()
+                && correction.firstAssumedSrlgs().length + correction.secondAssumedSrlgs().length == 0
+                && correction.alternatives().stream()
+                        .allMatch(alternative -> Stream.of(alternative.firstBounds(), alternative.secondBounds())
+                                .anyMatch(bounds -> bounds != null
+                                        && lacksPath(rootLimits.withLowerBounds(correction.domain(), bounds), proof)));
+        if (isBottleneck) {
+            endSearch(proof).bottleneckDomain = correction.domain();
+        }
+        return isBottleneck;
+    }
+
+    private boolean lacksPath(PathConstraints limits, Obstacles proof) {
+        boolean lacksPath = finder.findPath(0, limits, demand.boundUs(), null) == null;
+        if (lacksPath) {
+            Objects.requireNonNull(graph).addObstacles(proof);
+        }
+        return lacksPath;
+    }
+
+    /** Returns the hints, without a bottleneck. */
+    private SearchHints endSearch(Obstacles proof) {
+        queue.clear();
+        obstacles = proof;
+        SearchHints hints = Objects.requireNonNull(graph).hints;
+        hints.bottleneck = null;
+        hints.bottleneckDomain = BoundaryTopology.NO_DOMAIN;
+        return hints;
     }
 
     private @Nullable Candidate expandNodes() {
@@ -145,8 +221,11 @@ final class PairSearch {
         int limitUs = getLimitUs(first.latencyUs);
         AbstractPath shortestSecond =
                 knownSecond != null ? knownSecond : finder.findPath(1, secondLimits, limitUs, null);
-        if (shortestSecond == null || shortestSecond.latencyUs > limitUs) {
+        if (shortestSecond == null) {
             addLeaf(firstLimits, secondLimits, 1);
+        }
+        // Only a limit on the total can be below a known path.
+        if (shortestSecond == null || shortestSecond.latencyUs > limitUs) {
             return;
         }
         AbstractPath second = findPartner(first, shortestSecond, secondLimits, limitUs);
@@ -237,7 +316,13 @@ final class PairSearch {
                     node.secondLimits.withLowerBounds(correction.domain(), alternative.secondBounds()),
                     keepsSecond ? node.shortestSecond : null);
         }
-        branching.failureCount += maxQueueSize - queue.size();
+        int failureCount = maxQueueSize - queue.size();
+        obstacles.branchedCorrections.add(branching.original);
+        // A correction is probed once, when a node first has no child.
+        if (graph != null && failureCount == correction.alternatives().size() && probed.add(branching.original)) {
+            isBottleneck(branching.original);
+        }
+        branching.failureCount += failureCount;
         return true;
     }
 
@@ -272,11 +357,15 @@ final class PairSearch {
     }
 
     private void branchOnRisk(Node node, UnaryOperator<PathConstraints> avoidRisk) {
+        int queueSize = queue.size();
         // With equal terminals and constraints, the two branches mirror each other.
         if (leaves != null || !node.firstLimits.equals(node.secondLimits)) {
             addNode(node.firstLimits, node.first, avoidRisk.apply(node.secondLimits), null);
         }
         addNode(avoidRisk.apply(node.firstLimits), null, node.secondLimits, node.shortestSecond);
+        if (graph != null && queue.size() == queueSize) {
+            isBottleneck(avoidRisk);
+        }
     }
 
     /** {@code first} is a shortest path, and {@code second} shares as little with it as the latency bound allows. */
@@ -293,9 +382,14 @@ final class PairSearch {
     /** A correction, and how many of its alternatives have left no pair of paths in this search. */
     private static final class Branching {
         final Correction correction;
+
+        /** {@link #correction}, or the same with the sides exchanged. */
+        final Correction original;
+
         int failureCount;
 
-        Branching(Correction correction) {
+        Branching(Correction correction, Correction original) {
+            this.original = original;
             this.correction = correction;
         }
 

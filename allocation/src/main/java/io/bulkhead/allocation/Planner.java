@@ -16,6 +16,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rounds of a {@link Negotiation}: read the answers, search again with what they showed, and ask. */
@@ -37,19 +39,20 @@ final class Planner {
     /** A region escalates a flow if leaving it saves this share of the new paths' latency. See journal/regions.md. */
     private static final int ESCALATION_PERCENT = 5;
 
+    /** Where a flow of {@code rank} finds other flows' premises. */
+    record Lender(PremisePool pool, int rank) {}
+
     private final Demand demand;
     private final Options options;
     private final RequestFactory requests;
     private final CandidateSearch search;
     private final Findings findings = new Findings();
 
-    /** The directed boundary links that the latest complete search skipped for their capacity. */
-    private final BitSet fullLinks = new BitSet(0);
-
     /** The directed boundary links that count as full, whatever their residual. */
     private final BitSet contestedLinks = new BitSet(0);
 
     private final Shortage earlier;
+    private final @Nullable Lender lender;
     private final @Nullable TopologyView outsideView;
 
     /** All of {@link #earlier} applies. */
@@ -77,10 +80,12 @@ final class Planner {
             Options options,
             RelatedPaths related,
             Shortage earlier,
+            @Nullable Lender lender,
             boolean needsConditions,
             @Nullable TopologyView outsideView) {
         findings.needsConditions = needsConditions;
         this.outsideView = outsideView;
+        this.lender = lender;
         this.demand = demand;
         this.options = options;
         requests = new RequestFactory(demand, options.heldPaths(), related, options.keepsReservations());
@@ -91,6 +96,9 @@ final class Planner {
         boolean isSameProblem =
                 problem != null && problem.requests().equals(requests) && problem.isForPair() == search.needsPair();
         this.earlier = isSameProblem ? earlier : Shortage.NONE;
+        if (isSameProblem && problem != null) {
+            search.hints.copyFrom(problem.hints(), earlier.refusal != null);
+        }
         assumePremises();
     }
 
@@ -103,8 +111,8 @@ final class Planner {
         ignoresCuts |= !earlier.premises.isEmpty();
         findings.addPremises(
                 earlier.premises.stream()
-                        .filter(premise -> (survivor == null || premise.bounds().isUnconditional())
-                                && !findings.premises.contains(premise))
+                        .map(Premise::getWeakest)
+                        .filter(premise -> survivor == null || premise.bounds().isUnconditional())
                         .toList(),
                 survivor == null ? earlier.problem.srlgConflicts() : List.of());
     }
@@ -152,16 +160,11 @@ final class Planner {
             }
         }
         if (next == null) {
-            fullLinks.clear();
-            IntPredicate recordingTest = recordFullLinks(hasCapacity, fullLinks);
-            if (askCount == 0 && hasAssumedPremises && isStillRefused(view, recordingTest)) {
-                return refuse(view, hasCapacity, isBrief);
-            }
             next = findWithinCuts(view, hasCapacity);
             if (next == null) {
                 next = isBrief
-                        ? search.findCandidateBriefly(view, recordingTest)
-                        : search.findCandidate(view, recordingTest);
+                        ? search.findCandidateBriefly(view, hasCapacity)
+                        : search.findCandidate(view, hasCapacity);
             }
             if (next == null && isBrief && search.isTruncated()) {
                 return new Step.Deferred(() -> searchCandidate(view, hasCapacity, false));
@@ -174,17 +177,51 @@ final class Planner {
         if (next == null) {
             return refuse(view, hasCapacity, isBrief);
         }
+        if (addContradictingPremises(view, next, isBrief)) {
+            return searchCandidate(view, hasCapacity, isBrief);
+        }
         if (isDetour(next, hasCapacity)) {
             return new Step.Escalated();
         }
         if (askCount++ >= maxRoundCount) {
             String detail = "the domains agreed on no paths in " + maxRoundCount + " rounds";
-            return new Step.Refused(
-                    Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail),
-                    createShortage(findings.listPremises(Premise::ofBounds), fullLinks, null),
-                    true);
+            return new Step.Refused(Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), Shortage.NONE, true);
         }
         return askDomains(view, next);
+    }
+
+    /**
+     * Adds, for each domain of {@code next}, a known premise that rules it out, and returns whether there was one. The pool may
+     * change during a deferred search, and its premises may count the flow's own holds.
+     */
+    private boolean addContradictingPremises(TopologyView view, Candidate next, boolean isBrief) {
+        Lender usable = isBrief && lender != null && !lender.pool.isEmpty() ? lender : null;
+        if (usable == null && earlier.premises.isEmpty()) {
+            return false;
+        }
+        Predicate<Premise> isNews = premise -> premise.contradictsCandidate(next) && !findings.hasPremise(premise);
+        List<Premise> added = new ArrayList<>(0);
+        for (Premise premise : earlier.premises) {
+            if (premise.reachability() != null && isNews.test(premise)) {
+                added.add(premise.requireLatencies());
+            }
+        }
+        BitSet domains = new BitSet();
+        next.paths.forEach(
+                path -> IntStream.range(0, path.getLegCount()).forEach(leg -> domains.set(path.getDomain(leg))));
+        for (int domain = domains.nextSetBit(0);
+                usable != null && domain >= 0;
+                domain = domains.nextSetBit(domain + 1)) {
+            DomainPlan plan = answered == null ? null : answered.findPlan(domain);
+            PremiseScope scope = plan != null && plan.isHeld() ? null : PremiseScope.findScope(requests, view, domain);
+            Premise premise = scope == null ? null : usable.pool.findPremise(scope, usable.rank, isNews);
+            if (premise != null) {
+                added.add(premise);
+            }
+        }
+        findings.addPremises(added, List.of());
+        ignoresCuts |= !added.isEmpty();
+        return !added.isEmpty();
     }
 
     /** Once this finds nothing, the flow asks for legs across full cuts, because only corrections prove that it does not fit. */
@@ -234,13 +271,6 @@ final class Planner {
         return demand.topology().hasRegions() || demand.topology().getOutsideDomain() != BoundaryTopology.NO_DOMAIN;
     }
 
-    /** Counts only the links of {@link #earlier} as full, so that a refusal watches fewer links after each recheck. */
-    private boolean isStillRefused(TopologyView view, IntPredicate hasCapacity) {
-        return search.findCandidateBriefly(view, link -> !earlier.hasDirectedLink(link) || hasCapacity.test(link))
-                        == null
-                && !search.isTruncated();
-    }
-
     private Step refuse(TopologyView view, IntPredicate hasCapacity, boolean isBrief) {
         return isBrief && search.needsLongExplanation(view)
                 ? new Step.Deferred(() -> createRefusal(view, hasCapacity))
@@ -269,50 +299,32 @@ final class Planner {
 
     /** A retry that still lacks capacity keeps its reason, which costs another search and varies with what is full. */
     private Step createRefusal(TopologyView view, IntPredicate hasCapacity) {
-        boolean isCapacityLimited = !fullLinks.isEmpty() || !findings.fullDomains.isEmpty();
+        // The explanation runs further searches.
+        Obstacles obstacles = search.obstacles;
+        boolean isCapacityLimited = !obstacles.fullLinks.isEmpty() || !findings.fullDomains.isEmpty();
         boolean hasDroppedDomains = !findings.droppedDomains.isEmpty();
         boolean isComplete = !hasDroppedDomains && !findings.isInconclusive() && !search.isTruncated();
         Refusal refusal = earlier.refusal != null && isCapacityLimited && isComplete
                 ? earlier.refusal
                 : search.explainRefusal(view, hasCapacity, isCapacityLimited);
         return new Step.Refused(
-                refusal, findShortage(view, hasCapacity, isComplete ? refusal : null), hasDroppedDomains);
+                refusal, createShortage(view, obstacles, isComplete ? refusal : null), hasDroppedDomains);
     }
 
-    /** Leaves out the latencies of the new corrections, if their unreachable legs alone leave no paths. */
-    private Shortage findShortage(TopologyView view, IntPredicate hasCapacity, @Nullable Refusal refusal) {
-        List<Premise> cuts = findings.listPremises(Premise::ofCut);
-        if (cuts.size() > findings.premises.size()) {
-            Findings cutFindings = new Findings();
-            cutFindings.addPremises(cuts, findings.srlgConflicts);
-            CandidateSearch cutSearch = new CandidateSearch(demand, options, requests.related(), cutFindings);
-            BitSet cutLinks = new BitSet();
-            if (cutSearch.findCandidateBriefly(view, recordFullLinks(hasCapacity, cutLinks)) == null
-                    && !cutSearch.isTruncated()) {
-                return createShortage(cuts, cutLinks, refusal);
-            }
-        }
-        return createShortage(findings.listPremises(Premise::ofBounds), fullLinks, refusal);
-    }
-
-    private Shortage createShortage(List<Premise> premises, BitSet links, @Nullable Refusal refusal) {
+    /** Keeps only what the failed search has met. */
+    private Shortage createShortage(TopologyView view, Obstacles obstacles, @Nullable Refusal refusal) {
+        List<Premise> premises =
+                findings.listPremises(obstacles, domain -> PremiseScope.findScope(requests, view, domain));
+        List<Cut.ChildCondition> conditions = premises.stream()
+                .map(premise -> new Cut.ChildCondition(premise.getDomain(), premise.conditionId()))
+                .toList();
         return new Shortage(
-                new Shortage.Problem(requests, options, search.needsPair(), List.copyOf(findings.srlgConflicts)),
-                links.stream().toArray(),
+                new Shortage.Problem(
+                        requests, options, search.needsPair(), List.copyOf(findings.srlgConflicts), search.hints),
+                new Cut(requests, obstacles.fullLinks, conditions),
                 premises,
                 findings.findUnwatchedDomains(),
                 refusal);
-    }
-
-    /** Returns {@code hasCapacity}, which also adds the links that fail it to {@code links}. */
-    private static IntPredicate recordFullLinks(IntPredicate hasCapacity, BitSet links) {
-        return link -> {
-            boolean isFree = hasCapacity.test(link);
-            if (!isFree) {
-                links.set(link);
-            }
-            return isFree;
-        };
     }
 
     /** Reads the answers, and returns the final step if no search is needed. */

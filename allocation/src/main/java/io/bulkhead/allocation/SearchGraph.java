@@ -2,6 +2,7 @@ package io.bulkhead.allocation;
 
 import io.bulkhead.allocation.LinkSearch.End;
 import io.bulkhead.allocation.LinkSearch.Purpose;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,17 +20,23 @@ final class SearchGraph {
 
     final FlowCuts cuts;
 
-    /** The direction that finished first in the latest search. */
-    private boolean prefersBackward;
+    final SearchHints hints;
+
+    private @Nullable LinkSearch latest;
 
     SearchGraph(TopologyView view, IntPredicate hasCapacity) {
         this(view, hasCapacity, FlowCuts.NONE);
     }
 
     SearchGraph(TopologyView view, IntPredicate hasCapacity, FlowCuts cuts) {
+        this(view, hasCapacity, cuts, new SearchHints());
+    }
+
+    SearchGraph(TopologyView view, IntPredicate hasCapacity, FlowCuts cuts, SearchHints hints) {
         this.view = view;
         this.hasCapacity = hasCapacity;
         this.cuts = cuts;
+        this.hints = hints;
     }
 
     /**
@@ -46,21 +53,39 @@ final class SearchGraph {
             PathConstraints constraints,
             int limitUs,
             @Nullable PathConstraints penalized) {
+        latest = runSearches(source, destination, directUs, constraints, limitUs, penalized);
+        return latest.extractPath(source, destination);
+    }
+
+    /** Must directly follow a {@link #findPath} that has returned null. */
+    void addObstacles(Obstacles obstacles) {
+        Objects.requireNonNull(latest).addObstacles(obstacles);
+    }
+
+    /** Returns the search that has ended first. */
+    private LinkSearch runSearches(
+            End source,
+            End destination,
+            int directUs,
+            PathConstraints constraints,
+            int limitUs,
+            @Nullable PathConstraints penalized) {
+        boolean prefersBackward = hints.prefersBackward;
         LinkSearch first = prepareSearch(prefersBackward, source, destination, constraints)
                 .startSearch(prefersBackward ? source : destination, directUs, limitUs, penalized);
         if (first.expandNodes(FIRST_EXPANSION_COUNT)) {
-            return first.extractPath(source, destination);
+            return first;
         }
         LinkSearch second = prepareSearch(!prefersBackward, source, destination, constraints)
                 .startSearch(prefersBackward ? destination : source, directUs, limitUs, penalized);
         for (int count = prefersBackward ? FIRST_EXPANSION_COUNT : SECOND_EXPANSION_COUNT;
                 !second.expandNodes(count); ) {
             if (first.expandNodes(prefersBackward ? SECOND_EXPANSION_COUNT : FIRST_EXPANSION_COUNT)) {
-                return first.extractPath(source, destination);
+                return first;
             }
         }
-        prefersBackward = !prefersBackward;
-        return second.extractPath(source, destination);
+        hints.prefersBackward = !prefersBackward;
+        return second;
     }
 
     private LinkSearch prepareSearch(boolean isBackward, End source, End destination, PathConstraints constraints) {

@@ -4,8 +4,8 @@ import io.bulkhead.allocation.Findings.SrlgConflict;
 import io.bulkhead.allocation.Negotiation.Options;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.routing.IntSets;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +14,15 @@ import org.jspecify.annotations.Nullable;
  * topology the flow has no paths until one of them lapses.
  */
 public final class Shortage {
-    public static final Shortage NONE = new Shortage(null, IntSets.EMPTY, List.of(), IntSets.EMPTY, null);
+    public static final Shortage NONE = new Shortage(null, Cut.NONE, List.of(), IntSets.EMPTY, null);
 
     /** The input of the search. {@code srlgConflicts} only choose branches, which cover every pair. */
-    record Problem(RequestFactory requests, Options options, boolean isForPair, List<SrlgConflict> srlgConflicts) {}
+    record Problem(
+            RequestFactory requests,
+            Options options,
+            boolean isForPair,
+            List<SrlgConflict> srlgConflicts,
+            SearchHints hints) {}
 
     final @Nullable Problem problem;
     final List<Premise> premises;
@@ -25,19 +30,20 @@ public final class Shortage {
     /** Null unless the search was complete, and the topology is the same. */
     final @Nullable Refusal refusal;
 
-    private final int[] directedLinks;
+    /** Its full links, and the conditions of its premises. */
+    public final Cut cut;
 
     /** The children with a correction that depended on capacity, and had no condition. */
     private final int[] unwatchedDomains;
 
     Shortage(
             @Nullable Problem problem,
-            int[] directedLinks,
+            Cut cut,
             List<Premise> premises,
             int[] unwatchedDomains,
             @Nullable Refusal refusal) {
         this.problem = problem;
-        this.directedLinks = directedLinks;
+        this.cut = cut;
         this.premises = premises;
         this.unwatchedDomains = unwatchedDomains;
         this.refusal = refusal;
@@ -45,7 +51,7 @@ public final class Shortage {
 
     /** Returns whether more capacity would change nothing. */
     public boolean isEmpty() {
-        return directedLinks.length == 0
+        return !cut.hasLinks()
                 && unwatchedDomains.length == 0
                 && premises.stream().noneMatch(Premise::isCapacityLimited);
     }
@@ -58,11 +64,7 @@ public final class Shortage {
 
     /** Returns whether it has a direction of the boundary link {@code link}. */
     public boolean hasLink(int link) {
-        return hasDirectedLink(2 * link) || hasDirectedLink(2 * link + 1);
-    }
-
-    boolean hasDirectedLink(int directedLink) {
-        return Arrays.binarySearch(directedLinks, directedLink) >= 0;
+        return cut.hasDirectedLink(2 * link) || cut.hasDirectedLink(2 * link + 1);
     }
 
     /** Returns a child that satisfies {@code predicate}, and can report only that it has more capacity somewhere; or -1. */
@@ -70,35 +72,14 @@ public final class Shortage {
         return IntSets.findMatch(unwatchedDomains, predicate);
     }
 
-    /** Returns one of its directed links that has room in {@code availableKbps} and satisfies {@code filter}, or -1. */
-    public int findRelievedLink(long[] availableKbps, IntPredicate filter) {
-        return problem == null || directedLinks.length == 0
-                ? -1
-                : IntSets.findMatch(
-                        directedLinks,
-                        problem.requests()
-                                .createCapacityTest(availableKbps, IntSets.EMPTY)
-                                .and(filter));
-    }
-
-    /** Returns a child whose condition is false, or -1. It tests every condition. */
-    public int findRelievedDomain(Cut.ConditionTest conditions) {
-        int relievedDomain = -1;
-        for (Premise premise : premises) {
-            if (!conditions.isTrue(premise.getDomain(), premise.conditionId())) {
-                relievedDomain = premise.getDomain();
-            }
-        }
-        return relievedDomain;
-    }
-
     /** Returns what is left without the corrections that have lapsed, or that cannot be tested. */
     public Shortage retainPremises(Cut.ConditionTest conditions, boolean isSameTopology) {
         return new Shortage(
                 problem,
-                directedLinks,
+                cut,
                 premises.stream()
-                        .filter(premise -> conditions.isTrue(premise.getDomain(), premise.conditionId()))
+                        .map(premise -> premise.findValidPart(conditions))
+                        .filter(Objects::nonNull)
                         .toList(),
                 IntSets.EMPTY,
                 isSameTopology ? refusal : null);

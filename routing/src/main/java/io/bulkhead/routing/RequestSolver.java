@@ -21,6 +21,8 @@ final class RequestSolver {
     /** Further branches only make a correction tighter, and each costs the domain and the parent several searches. */
     private static final int FREE_BRANCH_COUNT = 4;
 
+    private static final List<int[]> SIDE_SUBSETS = List.of(new int[] {0}, new int[] {1}, new int[] {0, 1});
+
     private static final LegOffer NO_LEG_AT_ALL = new LegOffer(
             LegAnswer.newBuilder()
                     .setCorrection(CostCorrection.getDefaultInstance())
@@ -88,14 +90,15 @@ final class RequestSolver {
     }
 
     /**
-     * A correction that assumes avoided SRLGs holds for few of the parent's other candidates, so a leg that lacks capacity
-     * without them is corrected alone.
+     * A correction that assumes avoided SRLGs holds for few of the parent's other candidates, so a side or a pair that lacks
+     * capacity without them is corrected without them.
      */
     private CostCorrection buildCorrection(ReserveRow row, LegSearch search, RiskList fixedRisks) {
         LegRequest request = row.getShape();
         boolean assumesSrlgs = request.getSidesList().stream().anyMatch(side -> side.getAvoidedSrlgsCount() > 0);
-        for (int index = 0; assumesSrlgs && finder.isCapacityLimited() && index < request.getSidesCount(); index++) {
-            CostCorrection correction = findUnconditionalCorrection(row, index, fixedRisks);
+        List<int[]> subsets = request.getSidesCount() == 1 ? SIDE_SUBSETS.subList(0, 1) : SIDE_SUBSETS;
+        for (int index = 0; assumesSrlgs && finder.isCapacityLimited() && index < subsets.size(); index++) {
+            CostCorrection correction = findCorrectionWithoutSrlgs(row, subsets.get(index), fixedRisks);
             if (correction != null) {
                 return correction;
             }
@@ -103,21 +106,31 @@ final class RequestSolver {
         return new CorrectionBuilder(graph, finder, request, search.getLeaves(), correctionRows).buildCorrection();
     }
 
-    private @Nullable CostCorrection findUnconditionalCorrection(
-            ReserveRow reserve, int sideIndex, RiskList fixedRisks) {
-        LegRequest request = reserve.getShape();
-        SideRequest side =
-                request.getSides(sideIndex).toBuilder().clearAvoidedSrlgs().build();
-        LegSearch search = runSearch(List.of(createSide(reserve, sideIndex, side, fixedRisks)));
-        // A side of several legs can also fail for a loop, which says nothing about its latency.
-        if (search.isWithinTargets() || side.getTerminalsCount() > 2) {
+    private @Nullable CostCorrection findCorrectionWithoutSrlgs(
+            ReserveRow reserve, int[] sideIndexes, RiskList fixedRisks) {
+        LegRequest.Builder relaxed = reserve.getShape().toBuilder().clearSides();
+        List<InteriorSide> sides = new ArrayList<>(2);
+        for (int index : sideIndexes) {
+            SideRequest side = reserve.getShape().getSides(index).toBuilder()
+                    .clearAvoidedSrlgs()
+                    .build();
+            // A side of several legs can also fail for a loop, which says nothing about its latency.
+            if (side.getTerminalsCount() > 2) {
+                return null;
+            }
+            relaxed.addSides(side);
+            sides.add(createSide(reserve, index, side, fixedRisks));
+        }
+        LegSearch search = runSearch(sides);
+        if (search.isWithinTargets()) {
             return null;
         }
-        LegRequest alone = request.toBuilder().clearSides().addSides(side).build();
         CostCorrection.Builder correction = new CorrectionBuilder(
-                        graph, finder, alone, search.getLeaves(), correctionRows)
+                        graph, finder, relaxed.build(), search.getLeaves(), correctionRows)
                 .buildCorrection().toBuilder();
-        correction.getAlternativesBuilder(0).getRowsBuilderList().forEach(row -> row.setSide(sideIndex));
+        correction.getAlternativesBuilderList().stream()
+                .flatMap(alternative -> alternative.getRowsBuilderList().stream())
+                .forEach(row -> row.setSide(sideIndexes[row.getSide()]));
         return correction.build();
     }
 

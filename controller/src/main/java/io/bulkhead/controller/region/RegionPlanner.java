@@ -520,8 +520,10 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
         conditions.addCondition(
                 id,
                 () -> context.changes().getTopologyVersion() == topologyVersion
-                        && cut.findRelievedDomain(context.children()::isConditionTrue) < 0
-                        && cut.findRelievedLink(context.ledger().getResidualsKbps()) < 0);
+                        && !cut.findLapses(
+                                context.children()::isConditionTrue,
+                                context.ledger().getResidualsKbps(),
+                                null));
         return id;
     }
 }

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.allocation.Negotiation;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.allocation.Allocator;
 import io.bulkhead.controller.parent.allocation.RefusalWatch;
@@ -13,11 +14,14 @@ import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.routing.Ranks;
 import io.bulkhead.routing.Ranks.Urgency;
+import java.util.Objects;
 
 /** Keeps one {@link FlowDemand} in the allocator for each flow that lacks paths: parked, queued, in an update, or refused. */
 final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
     /** A domain that refused falsely sends no notice when it stops, so every refusal is repeated this often. */
     private static final long MIN_REFUSAL_LIFETIME_NS = 60_000 * Timing.MS;
+
+    private static final long UNSUBSCRIBE_INTERVAL_NS = 5_000 * Timing.MS;
 
     final Allocator<FlowDemand> allocator;
 
@@ -29,6 +33,7 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
     private long linksConfirmedNs = Long.MIN_VALUE;
     private int queuedCount;
     private long retryCount;
+    private long nextUnsubscribeNs = Long.MIN_VALUE;
 
     FlowDemands(EngineContext context, Refusals refusals, Allocator.Listener<FlowDemand> listener) {
         this.context = context;
@@ -154,12 +159,19 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
         watch.watchRefusal(demand, refused, seenVersion, lifetimeNs, relief, nowNs);
     }
 
-    void recordSuccess(Relief relief) {
-        watch.recordSuccess(relief);
+    void lendPremises(Negotiation negotiation, FlowDemand demand) {
+        watch.lendPremises(negotiation, demand);
     }
 
     void scanRefusals(long nowNs) {
         watch.scanRefusals(nowNs);
+        if (nowNs >= nextUnsubscribeNs) {
+            nextUnsubscribeNs = nowNs + UNSUBSCRIBE_INTERVAL_NS;
+            parent.children().getAll().stream()
+                    .map(Child::getSession)
+                    .filter(Objects::nonNull)
+                    .forEach(session -> session.conditions.removeUnreadConditions());
+        }
     }
 
     @Override

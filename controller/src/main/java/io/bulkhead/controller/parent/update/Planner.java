@@ -198,6 +198,7 @@ final class Planner implements Allocator.Listener<FlowDemand> {
         update.isProvisional = update.ignoresGroupSrlgs || GroupMembers.hasUnknownMember(flow);
         negotiation.assumePremises(update.relief.shortage());
         negotiation.requestConditions();
+        demands.lendPremises(negotiation, update.demand);
         TopologyView outsideView = context.parent.network().findOutsideView();
         if (outsideView != null && move == null && update.restoration == null && mayEscalate(update)) {
             negotiation.permitEscalation(outsideView);
@@ -308,7 +309,6 @@ final class Planner implements Allocator.Listener<FlowDemand> {
             refuseUpdate(update, NO_BETTER_PATH, false, nowNs);
         } else if (move == null || move.acceptPaths(agreed.newPaths())) {
             context.timeline.recordPhase(update.flow, RerouteTimeline.Phase.RESERVED, nowNs);
-            demands.recordSuccess(update.relief);
             installer.prepareUpdate(update, agreed, nowNs);
         } else {
             updates.cancelUpdate(update);
