@@ -166,7 +166,7 @@ class DetectionTest {
     }
 
     /** Installs 2,100 flows that end in x, which then answers for them after 2.7 s and fails each new route. */
-    private static void startStorm(ChainFixture fixture) {
+    private static void beginStorm(ChainFixture fixture) {
         FlowSpec last = null;
         for (int count = 0; count < 2_100; count++) {
             last = fixture.putFlow(fixture.createFlow("s", "x").setBandwidthKbps(10), 1);
@@ -188,7 +188,26 @@ class DetectionTest {
             return commands;
         };
         liar.sendReport(Report.newBuilder().addFailedRoutes(fixture.getRouteLabel(Objects.requireNonNull(last))));
+    }
+
+    private static void startStorm(ChainFixture fixture) {
+        beginStorm(fixture);
         fixture.runForMs(10_000);
+    }
+
+    /** The sweeps yield to the start of a storm. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300, 900})
+    void newStormOfOwnFlowsDelaysDetectionByOneDeadlineAtMost(int stormAgeMs) {
+        ChainFixture fixture = new ChainFixture("200 a b e", "600 a c e", "200 s x");
+        FlowSpec flow = fixture.startFlow("a", "e");
+        beginStorm(fixture);
+        fixture.runForMs(stormAgeMs);
+
+        dropOnePacketIn(fixture, 10, "b-e");
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isRoutedThrough(flow, "c")))
+                .isLessThan(3_000);
     }
 
     @ParameterizedTest

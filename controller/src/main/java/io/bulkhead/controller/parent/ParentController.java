@@ -61,7 +61,7 @@ import org.jspecify.annotations.Nullable;
 public final class ParentController implements Controller {
     private static final long TIMEOUT_CHECK_INTERVAL_NS = 50 * Timing.MS;
 
-    /** Each check visits every update. */
+    /** A check visits every update that is older than a deadline, and every awaited probe. */
     private static final long BUSY_TIMEOUT_CHECK_INTERVAL_NS = 200 * Timing.MS;
 
     /** A message costs its peer far more than an item in it does, so a busy parent sends fewer and larger ones. */
@@ -73,7 +73,7 @@ public final class ParentController implements Controller {
     private final ChangeFeed feed;
     private final RouteMonitor monitor;
     private final LatencyAuditor auditor;
-
+    private final TelemetryDelay telemetryDelay;
     private final FindingTracker findings;
     private final PathInspector inspector;
     private final OutsideCostSender outsideCosts;
@@ -121,6 +121,7 @@ public final class ParentController implements Controller {
         routes.addListener(monitor);
         findings = new FindingTracker(context, engine);
         auditor = new LatencyAuditor(environment, routes, children, engine.failures, trust, findings, engine.health);
+        telemetryDelay = new TelemetryDelay(engine, context.getSettings());
         RequestHandler requests = new RequestHandler(context, engine);
         contingencies = new Contingencies(context, engine);
         DecisionLog decisions = new DecisionLog(context, store);
@@ -237,8 +238,9 @@ public final class ParentController implements Controller {
         if (region != null) {
             region.applyCommands(nowNs);
         }
-        monitor.advanceRound(nowNs);
-        auditor.advanceAudits(nowNs);
+        long telemetryDelayNs = telemetryDelay.computeDelayNs(nowNs);
+        monitor.advanceRound(telemetryDelayNs, nowNs);
+        auditor.advanceAudits(telemetryDelayNs, nowNs);
         boolean isStepUrgent = monitor.hasUrgentCommands(nowNs);
         boolean hasMore = engine.advanceFlows(
                 !isStepUrgent && childSessions.mayStartUpdates(nowNs), childSessions.isWarmingUp(nowNs), nowNs);

@@ -270,8 +270,9 @@ public final class LatencyAuditor {
         }
     }
 
-    public void advanceAudits(long nowNs) {
-        if (nowNs - probedNs < PROBE_INTERVAL_NS) {
+    /** The probes that are due wait for {@code delayNs} more. */
+    public void advanceAudits(long delayNs, long nowNs) {
+        if (nowNs - probedNs < PROBE_INTERVAL_NS + delayNs) {
             return;
         }
         probedNs = nowNs;

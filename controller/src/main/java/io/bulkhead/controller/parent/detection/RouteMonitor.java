@@ -233,10 +233,11 @@ public final class RouteMonitor implements RouteTable.Listener {
         return rounds.getStartNs(round) != CounterRounds.NEVER_NS;
     }
 
-    public void advanceRound(long nowNs) {
+    /** A sweep that is due waits for {@code sweepDelayNs} more. */
+    public void advanceRound(long sweepDelayNs, long nowNs) {
         if (nowNs - polledNs >= POLL_INTERVAL_NS) {
             polledNs = nowNs;
-            pollCounters(nowNs);
+            pollCounters(sweepDelayNs, nowNs);
             reportedImpairments.clearExpired(nowNs);
             disputes.endOverdueDisputes(nowNs);
         }
@@ -266,7 +267,7 @@ public final class RouteMonitor implements RouteTable.Listener {
         sentinels.pollCounters(blackholes.getWitnessLists());
     }
 
-    private void pollCounters(long nowNs) {
+    private void pollCounters(long sweepDelayNs, long nowNs) {
 
         if (isSweepOpen) {
             isSweepOpen = false;
@@ -277,7 +278,7 @@ public final class RouteMonitor implements RouteTable.Listener {
                     .forEach(child -> batch.unreachableDomains.set(child.number, child.hasUnreachableDomain()));
         }
         if (routeCount > 0
-                && nowNs - sweepStartNs
+                && nowNs - sweepStartNs - sweepDelayNs
                         >= Math.min(
                                 MAX_SWEEP_INTERVAL_NS,
                                 routeCount * SWEEP_INTERVAL_PER_ROUTE_NS + POLL_INTERVAL_NS / 2)) {

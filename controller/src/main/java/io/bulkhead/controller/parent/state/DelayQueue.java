@@ -23,16 +23,13 @@ public final class DelayQueue<T> {
         return items.size();
     }
 
-    /** Hands back up to {@code maxCount} items, due or not. */
-    public void drainOldest(int maxCount, Consumer<T> consumer) {
-        for (int count = 0; count < maxCount && !items.isEmpty(); count++) {
-            dueTimesNs.dequeueLong();
-            consumer.accept(items.remove());
-        }
+    public void drainDue(long nowNs, Consumer<T> consumer) {
+        drainDue(nowNs, Integer.MAX_VALUE, consumer);
     }
 
-    public void drainDue(long nowNs, Consumer<T> consumer) {
-        while (!items.isEmpty() && dueTimesNs.firstLong() <= nowNs) {
+    /** Hands back at most {@code maxCount} items. */
+    public void drainDue(long nowNs, int maxCount, Consumer<T> consumer) {
+        for (int count = 0; count < maxCount && !items.isEmpty() && dueTimesNs.firstLong() <= nowNs; count++) {
             dueTimesNs.dequeueLong();
             consumer.accept(items.remove());
         }

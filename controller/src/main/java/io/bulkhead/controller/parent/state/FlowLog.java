@@ -72,7 +72,7 @@ public final class FlowLog {
     /** Has postponed repairs logged: all that are overdue, and more unless {@code isRepairing}. */
     public void releaseRepairs(boolean isRepairing, long nowNs) {
         repairedFlows.drainDue(nowNs, this::markUnpublishedDirty);
-        repairedFlows.drainOldest(isRepairing ? 0 : MAX_REPAIRS_PER_STEP, this::markUnpublishedDirty);
+        repairedFlows.drainDue(Long.MAX_VALUE, isRepairing ? 0 : MAX_REPAIRS_PER_STEP, this::markUnpublishedDirty);
     }
 
     private void markUnpublishedDirty(Flow flow) {

@@ -41,7 +41,6 @@ public final class FailureHandler {
     private final LossListener lossListener;
     private final PathValidator validator;
     private final DelayQueue<Flow> damagedFlows;
-    private final DelayQueue<Flow> slowRepairs;
     private final RouteCauseLog failureLog = new RouteCauseLog("Failed");
     private final RouteCauseLog impairmentLog = new RouteCauseLog("Impaired");
     private long coalesceUntilNs = Long.MIN_VALUE;
@@ -54,7 +53,6 @@ public final class FailureHandler {
         validator = new PathValidator(context);
         notices = new FailureNotices(context.parent, context.retainedLabels);
         damagedFlows = new DelayQueue<>(context.settings.pendingDelayNs());
-        slowRepairs = new DelayQueue<>((MAX_PENDING_DELAY_MULTIPLE - 1) * context.settings.pendingDelayNs());
     }
 
     long getFailedRouteCount() {
@@ -303,22 +301,14 @@ public final class FailureHandler {
     void publishSlowRepairs(long nowNs) {
         failureLog.flush();
         impairmentLog.flush();
-        damagedFlows.drainDue(nowNs, flow -> {
-            if (isUnrepaired(flow)) {
-                slowRepairs.add(flow, nowNs);
-            }
-        });
-        slowRepairs.drainDue(nowNs, this::publishSlowRepair);
-        slowRepairs.drainOldest(MAX_SLOW_REPAIRS_PER_CHECK, this::publishSlowRepair);
+        long maxDeferralNs = (MAX_PENDING_DELAY_MULTIPLE - 1) * context.settings.pendingDelayNs();
+        damagedFlows.drainDue(nowNs - maxDeferralNs, this::publishSlowRepair);
+        damagedFlows.drainDue(nowNs, MAX_SLOW_REPAIRS_PER_CHECK, this::publishSlowRepair);
     }
 
     private void publishSlowRepair(Flow flow) {
-        if (isUnrepaired(flow)) {
+        if (flow.getState() == FlowState.INSTALLED && !flow.isCompliant()) {
             context.log.publishState(flow, FlowState.PENDING, null);
         }
-    }
-
-    private static boolean isUnrepaired(Flow flow) {
-        return flow.getState() == FlowState.INSTALLED && !flow.isCompliant();
     }
 }

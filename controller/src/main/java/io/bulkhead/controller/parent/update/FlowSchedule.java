@@ -86,10 +86,10 @@ final class FlowSchedule {
         while (!scheduledFlows.isEmpty()) {
             List<Flow> drained = scheduledFlows;
             scheduledFlows = new ArrayList<>();
-            for (Flow flow : drained) {
+            Prefetcher.forEach(drained, flow -> flow, flow -> {
                 FlowTask.of(flow).isScheduled = false;
                 consumer.accept(flow);
-            }
+            });
         }
     }
 

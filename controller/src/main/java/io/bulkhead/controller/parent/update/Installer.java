@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.update;
 
 import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Round;
 import io.bulkhead.controller.parent.child.RoundBatch;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
@@ -19,7 +20,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** Steps 2 and 3 of an update: has every domain install its hops, and proves each route with a probe. */
 final class Installer implements RouteVerifier.Listener<Update> {
@@ -28,8 +29,51 @@ final class Installer implements RouteVerifier.Listener<Update> {
 
     private static final int SHORT_TIMEOUT_PENALTY = FailureHistory.DEADLINE_PENALTY / 2;
 
-    /** @param index in its {@link RoundBatch} */
-    private record OpenRound(int index, Update update) {}
+    /** The updates that one step has prepared. Each is a round that awaits the domains of its hops. */
+    private final class HopBatch implements Round.Listener {
+        final RoundBatch rounds = new RoundBatch();
+
+        /** By round. */
+        final List<Update> preparedUpdates = new ArrayList<>();
+
+        final Int2ObjectMap<IntList> roundsByDomain = new Int2ObjectOpenHashMap<>();
+        private final List<Update> completedUpdates = new ArrayList<>();
+
+        void addDomain(Child child, Session session) {
+            rounds.addDomain(child.number);
+            roundsByDomain
+                    .computeIfAbsent(child.number, unused -> addWaiter(child, session))
+                    .add(rounds.getRoundCount());
+        }
+
+        private IntList addWaiter(Child child, Session session) {
+            IntList awaiting = new IntArrayList();
+            session.runWhenApplied(() -> confirmRounds(child, awaiting, round -> true));
+            if (child.isRegion) {
+                session.setPartialListener(pendingLabels -> confirmRounds(
+                        child,
+                        awaiting,
+                        round -> preparedUpdates.get(round).newPaths.stream()
+                                .noneMatch(path -> path.route != null && pendingLabels.contains(path.route.label))));
+            }
+            return awaiting;
+        }
+
+        private void confirmRounds(Child child, IntList awaiting, IntPredicate isConfirmed) {
+            awaiting.forEach((int round) -> {
+                if (isConfirmed.test(round)) {
+                    rounds.addAnswer(round, child.number, LegAnswer.getDefaultInstance());
+                }
+            });
+            Prefetcher.forEach(completedUpdates, update -> update.flow, update -> onHopsApplied(update, child.number));
+            completedUpdates.clear();
+        }
+
+        @Override
+        public void onAnswered(Round round, int lastDomain) {
+            completedUpdates.add(preparedUpdates.get(round.index()));
+        }
+    }
 
     final RouteVerifier<Update> verifier;
 
@@ -39,8 +83,7 @@ final class Installer implements RouteVerifier.Listener<Update> {
     private final FailureHandler failures;
     private final UpdateTimeouts timeouts;
     private final List<Update> verifiedUpdates = new ArrayList<>();
-    private final Int2ObjectMap<List<OpenRound>> openRoundsByDomain = new Int2ObjectOpenHashMap<>();
-    private RoundBatch openRounds = new RoundBatch();
+    private HopBatch openBatch = new HopBatch();
 
     Installer(
             EngineContext context,
@@ -82,7 +125,8 @@ final class Installer implements RouteVerifier.Listener<Update> {
             return;
         }
         hopDomains.forEach((int domain) -> awaitHops(update, domain));
-        update.awaitHops(openRounds.closeRound((round, lastDomain) -> onHopsApplied(update, lastDomain)));
+        openBatch.preparedUpdates.add(update);
+        update.awaitHops(openBatch.rounds.closeRound(openBatch));
     }
 
     /** A path has the same version in both directions. */
@@ -118,9 +162,8 @@ final class Installer implements RouteVerifier.Listener<Update> {
 
     /** Ends the step's batch, before any of its hops is sent. */
     void closeBatch() {
-        if (!openRoundsByDomain.isEmpty()) {
-            openRounds = new RoundBatch();
-            openRoundsByDomain.clear();
+        if (!openBatch.preparedUpdates.isEmpty()) {
+            openBatch = new HopBatch();
         }
     }
 
@@ -134,27 +177,7 @@ final class Installer implements RouteVerifier.Listener<Update> {
                 session.getOutbox().addReleasedHolds(direction.key);
             }
         }
-        openRounds.addDomain(domain);
-        List<OpenRound> domainRounds = openRoundsByDomain.get(domain);
-        (domainRounds == null ? addWaiter(child, session) : domainRounds)
-                .add(new OpenRound(openRounds.getRoundCount(), update));
-    }
-
-    /** Returns the list for the rounds of this step that await {@code child}. */
-    private List<OpenRound> addWaiter(Child child, Session session) {
-        RoundBatch batch = openRounds;
-        List<OpenRound> domainRounds = new ArrayList<>();
-        openRoundsByDomain.put(child.number, domainRounds);
-        Consumer<OpenRound> confirm =
-                round -> batch.addAnswer(round.index(), child.number, LegAnswer.getDefaultInstance());
-        session.runWhenApplied(() -> domainRounds.forEach(confirm));
-        if (child.isRegion) {
-            session.setPartialListener(pendingLabels -> domainRounds.stream()
-                    .filter(round -> round.update().newPaths.stream()
-                            .noneMatch(path -> path.route != null && pendingLabels.contains(path.route.label)))
-                    .forEach(confirm));
-        }
-        return domainRounds;
+        openBatch.addDomain(child, session);
     }
 
     private void onHopsApplied(Update update, int lastDomain) {
@@ -238,7 +261,7 @@ final class Installer implements RouteVerifier.Listener<Update> {
 
     /** Commits the updates for which a probe has arrived since the last call, if they await no other. */
     void commitVerifiedUpdates() {
-        verifiedUpdates.forEach(this::commitIfVerified);
+        Prefetcher.forEach(verifiedUpdates, update -> update.flow, this::commitIfVerified);
         verifiedUpdates.clear();
     }
 
