@@ -162,6 +162,29 @@ class OverloadTest {
         assertNoChildIsBlamed(fixture, flows, complaints);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 6_000, 9_000})
+    void suddenBacklogOfTheParentRefusesNoFlowAndBlamesNoChild(int backlogMs) {
+        ChainFixture fixture = new ChainFixture(HUBS);
+        List<FlowSpec> flows = new ArrayList<>(startFlows(fixture));
+        List<String> complaints = recordComplaints(fixture, flows);
+        Group parent = fixture.cluster.getGroup(Network.PARENT_GROUP);
+
+        // Each backlog begins at another step of an update.
+        for (int offsetMs = 1; offsetMs < 16; offsetMs++) {
+            flows.add(fixture.putFlow(fixture.createFlow("s" + offsetMs % 4, "d" + offsetMs / 4), offsetMs));
+            parent.setMessageDelay(backlogMs / 2 * MS);
+            fixture.runForMs(backlogMs);
+            parent.setMessageDelay(0);
+            fixture.runForMs(backlogMs + 5_000);
+        }
+
+        // The parent has heard nothing of the flows for seconds, and so shows their health as unknown.
+        complaints.removeAll(
+                List.of(FlowHealth.Cause.SOURCE_DOMAIN_UNREACHABLE.name(), FlowHealth.Cause.PATH_UNVERIFIED.name()));
+        assertNoChildIsBlamed(fixture, flows, complaints);
+    }
+
     /** The parent's stall is excused once. */
     @Test
     void stallOfTheParentGivesASilentDomainNoMoreTime() {

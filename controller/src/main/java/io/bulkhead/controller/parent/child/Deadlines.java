@@ -4,6 +4,7 @@ import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 
 /**
  * Measures the time that counts against a child. It stands still while this controller stalls, and slows down while most
@@ -23,6 +24,9 @@ public final class Deadlines {
 
     /** Most children being silent looks like a backlog without end, which must not stop the clock. */
     private static final double MIN_RATE = 0.05;
+
+    /** A child that works acknowledges at least the heartbeats, however late. */
+    private static final long MAX_ACKNOWLEDGEMENT_GAP_NS = 300 * Timing.MS;
 
     private final Children children;
     private final long deadlineNs;
@@ -91,24 +95,31 @@ public final class Deadlines {
     }
 
     public void measureCongestion(int updateCount, long nowNs) {
-        long[] oldestTimesNs = children.getAll().stream()
-                .map(Child::getSession)
-                .filter(Objects::nonNull)
-                .mapToLong(session -> session.getOldestUnappliedNs(nowNs))
-                .sorted()
-                .toArray();
-        // A child's own lag excuses it only if it has no siblings, whose flows it could delay.
-        long medianTimeNs =
-                oldestTimesNs.length < Math.min(2, Math.max(1, children.getAll().size()))
-                        ? nowNs
-                        : oldestTimesNs[oldestTimesNs.length / 2];
+        long medianTimeNs = findMedianTimeNs(
+                child -> Objects.requireNonNull(child.getSession()).getOldestUnappliedNs(nowNs), nowNs);
+        long silentSinceNs = findMedianTimeNs(child -> child.getSilentSinceNs(nowNs), nowNs);
         runningClock.addTick(1);
         double decay = StrictMath.exp((double) (measuredNs - nowNs) / DECAY_NS);
         medianLagNs = Math.max((long) (medianLagNs * decay), nowNs - medianTimeNs);
         runningLagNs = Math.max((long) (runningLagNs * decay), getRunningTimeNs(medianTimeNs));
         backlogNs = Math.max((long) (backlogNs * decay), updateCount * timePerUpdateNs);
         long extensionNs = LAG_MULTIPLE * Math.max(0, runningLagNs - IDLE_LAG_NS) + backlogNs;
-        children.clock.addTick(Math.max(MIN_RATE, (double) deadlineNs / (deadlineNs + extensionNs)));
+        // The lag of a sudden backlog is known only when it ends. Until then, its age would count against every child.
+        boolean isLagUnknown = getRunningTimeNs(silentSinceNs) > MAX_ACKNOWLEDGEMENT_GAP_NS;
+        children.clock.addTick(Math.max(MIN_RATE, isLagUnknown ? 0 : (double) deadlineNs / (deadlineNs + extensionNs)));
         measuredNs = nowNs;
+    }
+
+    /** Leaves out the children without a session. */
+    private long findMedianTimeNs(ToLongFunction<Child> getTimeNs, long nowNs) {
+        long[] timesNs = children.getAll().stream()
+                .filter(child -> child.getSession() != null)
+                .mapToLong(getTimeNs)
+                .sorted()
+                .toArray();
+        // A child's own lag excuses it only if it has no siblings, whose flows it could delay.
+        return timesNs.length < Math.min(2, Math.max(1, children.getAll().size()))
+                ? nowNs
+                : timesNs[timesNs.length / 2];
     }
 }
