@@ -3,7 +3,7 @@ package io.bulkhead.node;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.bulkhead.agreement.Agreement;
-import io.bulkhead.allocation.RoutingWarmUp;
+import io.bulkhead.allocation.Negotiation;
 import io.bulkhead.controller.parent.ParentController;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.network.Network;
@@ -24,7 +24,7 @@ final class CodeVersion {
             Replay.class,
             ParentMachine.class,
             ParentController.class,
-            RoutingWarmUp.class,
+            Negotiation.class,
             ParentInventory.class,
             Network.class);
 

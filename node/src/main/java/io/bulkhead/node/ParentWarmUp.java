@@ -1,21 +1,27 @@
 package io.bulkhead.node;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.bulkhead.allocation.WarmUpNetwork;
+import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.ParentController;
-import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.network.Inventories;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.RegionSplitter;
+import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.GatewayMessage;
-import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,37 +36,66 @@ final class ParentWarmUp {
     static final int NETWORK_COUNT = 6;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ParentWarmUp.class);
+    private static final String REGION_ID = "region";
     private static final int FLOW_COUNT = 2_000;
     private static final int CUT_COUNT = 8;
     private static final int LINKS_PER_CUT = 4;
     private static final int STEPS_PER_PHASE = 60;
     private static final long STEP_INTERVAL_NS = 50_000_000;
 
-    private final WarmUpEnvironment environment = new WarmUpEnvironment();
     private final Random random;
     private final int linkCount;
+    private final List<Group> groups = new ArrayList<>();
     private final ParentController controller;
-    private final List<WarmUpChild> children = new ArrayList<>();
 
-    private ParentWarmUp(int seed) {
+    /** The handler of each child's parent. */
+    private final Map<WarmUpChild, PeerHandler<ChildMessage, ParentMessage>> children = new LinkedHashMap<>();
+
+    private record Group(ParentController controller, WarmUpEnvironment environment) {}
+
+    private ParentWarmUp(int seed, boolean hasRegion) {
         random = new Random(seed);
         Inventories inventories = WarmUpNetwork.createInventories(random);
         linkCount = new BoundaryTopology(inventories.parent()).getLinkCount();
-        controller = new ParentController(inventories.parent(), environment, environment);
+        List<DomainEntry> domains = inventories.parent().getDomainsList();
+        Map<String, String> regionIds = new HashMap<>();
+        domains.subList(0, hasRegion ? domains.size() * 2 / 3 : 0)
+                .forEach(domain -> regionIds.put(domain.getId(), REGION_ID));
+        for (ParentInventory inventory :
+                RegionSplitter.split(inventories.parent(), regionIds).values()) {
+            WarmUpEnvironment environment = new WarmUpEnvironment();
+            groups.add(new Group(new ParentController(inventory, environment, environment), environment));
+        }
+        controller = groups.get(0).controller();
+        if (hasRegion) {
+            connectRegion(groups.get(1));
+        }
         Map<Integer, WarmUpChild> destinationsByLabel = new HashMap<>();
-        for (DomainInventory domain : inventories.domains()) {
-            children.add(new WarmUpChild(domain, destinationsByLabel));
-            String id = inventories.parent().getDomains(children.size() - 1).getId();
-            controller.getChildHandler().onConnected(children.get(children.size() - 1), id);
+        for (DomainEntry domain : domains) {
+            WarmUpChild child = new WarmUpChild(inventories.domains().get(children.size()), destinationsByLabel);
+            Group parent = groups.get(regionIds.containsKey(domain.getId()) ? 1 : 0);
+            children.put(child, parent.controller().getChildHandler());
+            parent.controller().getChildHandler().onConnected(child, domain.getId());
         }
     }
 
-    /** Returns the metrics of the last scratch controller. */
-    static Map<String, Double> run(int networkCount) {
+    private void connectRegion(Group region) {
+        LocalConnection<ParentMessage> downward = new LocalConnection<>();
+        LocalConnection<ChildMessage> upward = new LocalConnection<>();
+        PeerHandler<ParentMessage, ChildMessage> handler = region.controller().getParentHandler();
+        downward.receiver = message -> region.environment().execute(() -> handler.onMessage(upward, message));
+        upward.receiver = message ->
+                region.environment().execute(() -> controller.getChildHandler().onMessage(downward, message));
+        handler.onConnected(upward, Network.PARENT_GROUP);
+        controller.getChildHandler().onConnected(downward, REGION_ID);
+    }
+
+    /** Returns the metrics of the last scratch top group. If {@code hasRegion}, most of its domains are in a region. */
+    static Map<String, Double> run(int networkCount, boolean hasRegion) {
         Map<String, Double> metrics = new HashMap<>();
         try (var unused = MDC.putCloseable(DomainWarmUp.LOG_CONTEXT_KEY, "true")) {
             for (int seed = 0; seed < networkCount; seed++) {
-                ParentWarmUp warmUp = new ParentWarmUp(seed);
+                ParentWarmUp warmUp = new ParentWarmUp(seed, hasRegion);
                 warmUp.loadAndCut();
                 warmUp.controller.collectMetrics(metrics::put);
             }
@@ -83,32 +118,38 @@ final class ParentWarmUp {
         controller
                 .getGatewayHandler()
                 .onMessage(
-                        new DiscardingConnection(),
+                        new LocalConnection<>(),
                         GatewayMessage.newBuilder().setSubmit(submit).build());
         runSteps();
         for (int cut = 0; cut < CUT_COUNT; cut++) {
             IntStream links = cut % 4 == 3
                     ? random.ints(LINKS_PER_CUT, 0, linkCount)
-                    : children.stream().flatMapToInt(WarmUpChild::streamPlannedPorts);
+                    : children.keySet().stream().flatMapToInt(WarmUpChild::streamPlannedPorts);
             int[] cutLinks = links.toArray();
-            children.forEach(child -> child.reportCut(cutLinks, random));
+            children.keySet().forEach(child -> child.reportCut(cutLinks, random));
             runSteps();
         }
     }
 
     private void runSteps() throws InvalidProtocolBufferException {
         for (int step = 0; step < STEPS_PER_PHASE; step++) {
-            controller.step();
-            environment.runEvents(STEP_INTERVAL_NS);
-            for (WarmUpChild child : children) {
-                child.answerMessages(controller.getChildHandler());
+            for (Group group : groups) {
+                group.controller().step();
+                group.environment().runEvents(STEP_INTERVAL_NS);
+            }
+            for (Map.Entry<WarmUpChild, PeerHandler<ChildMessage, ParentMessage>> child : children.entrySet()) {
+                child.getKey().answerMessages(child.getValue());
             }
         }
     }
 
-    private static final class DiscardingConnection implements Connection<LeaderMessage> {
+    private static final class LocalConnection<M> implements Connection<M> {
+        Consumer<M> receiver = message -> {};
+
         @Override
-        public void send(LeaderMessage message) {}
+        public void send(M message) {
+            receiver.accept(message);
+        }
 
         @Override
         public boolean isWritable() {

@@ -1,6 +1,5 @@
 package io.bulkhead.node;
 
-import io.bulkhead.allocation.RoutingWarmUp;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.model.ParentInventory;
@@ -16,7 +15,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,10 +95,7 @@ public abstract class ReplicaProcess implements AutoCloseable {
 
     static void warmUpParent(ParentInventory inventory, Executor workers) {
         if (inventory.getEndpointsCount() >= MIN_WARM_UP_ENDPOINT_COUNT) {
-            workers.execute(() -> ParentWarmUp.run(ParentWarmUp.NETWORK_COUNT));
-            IntConsumer warmUp = inventory.hasOutsideDomain() ? RoutingWarmUp::runRegion : RoutingWarmUp::run;
-            workers.execute(
-                    () -> warmUp.accept(RoutingWarmUp.PARENT_NETWORK_COUNT / (inventory.hasOutsideDomain() ? 2 : 1)));
+            workers.execute(() -> ParentWarmUp.run(ParentWarmUp.NETWORK_COUNT, inventory.hasOutsideDomain()));
         }
     }
 

@@ -23,6 +23,7 @@ import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.allocation.ReplyWriter;
 import io.bulkhead.protocol.allocation.ReserveReader;
+import io.bulkhead.routing.InteriorCuts;
 import io.bulkhead.routing.InteriorGraph;
 import io.bulkhead.routing.InteriorRouter;
 import io.bulkhead.routing.Leg;
@@ -37,7 +38,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** A domain of {@link ParentWarmUp}: it searches for real legs, and confirms every change at once. */
+/** A domain of {@link ParentWarmUp}: it searches for real legs, reports its cuts, and confirms every change at once. */
 final class WarmUpChild implements Connection<ParentMessage> {
     private static final long TOKEN = 1;
     private static final long CHILD_VERSION_BIT = 1L << 62;
@@ -49,8 +50,10 @@ final class WarmUpChild implements Connection<ParentMessage> {
 
     private final DomainInventory inventory;
     private final InteriorRouter router;
+    private final InteriorCuts cuts;
     private final Map<Integer, WarmUpChild> destinationsByLabel;
     private final Map<Long, Leg> legs = new HashMap<>();
+    private final Map<List<Integer>, Long> ratesKbpsByHop = new HashMap<>();
     private final Map<Long, IngressStatus> statuses = new HashMap<>();
     private final Queue<ParentMessage> messages = new ArrayDeque<>();
     private final Map<Long, Plan> plans = new TreeMap<>();
@@ -61,6 +64,8 @@ final class WarmUpChild implements Connection<ParentMessage> {
         this.inventory = inventory;
         this.destinationsByLabel = destinationsByLabel;
         router = new InteriorRouter(new InteriorGraph(inventory));
+        router.setConditionSink((id, condition) -> {});
+        cuts = router.createCuts();
     }
 
     @Override
@@ -88,6 +93,7 @@ final class WarmUpChild implements Connection<ParentMessage> {
     /** Repairs the last cut, and fails {@code cutLinks} and a sample of the routes and first legs. */
     void reportCut(int[] cutLinks, Random random) {
         addPorts(cutLinks);
+        cuts.searchCuts();
         plans.forEach((id, plan) -> {
             long downCount = plan.failedPorts.stream()
                     .filter(port -> Ints.contains(cutLinks, port))
@@ -153,6 +159,7 @@ final class WarmUpChild implements Connection<ParentMessage> {
             if (hop.hasEndpoint()) {
                 destinationsByLabel.put(hop.getRouteLabel(), this);
             }
+            reserveHop(hop);
         }
         commands.getIngressesList().forEach(this::adoptPaths);
         commands.getPlansList().forEach(this::applyPlanCommand);
@@ -163,8 +170,19 @@ final class WarmUpChild implements Connection<ParentMessage> {
             replies.addReply(reserve.getRequestId(), offer.answer());
         }
         replies.drainTo(report);
+        report.addAllCuts(cuts.takeChanges());
         for (Probe probe : commands.getProbesList()) {
             destinationsByLabel.getOrDefault(probe.getRouteLabel(), this).report.addReceivedProbes(probe.getNonce());
+        }
+    }
+
+    /** Full links cause the corrections, cuts and refusals of a real storm. */
+    private void reserveHop(Hop hop) {
+        Leg leg = legs.get(hop.getLegId());
+        Long previousKbps = ratesKbpsByHop.put(List.of(hop.getRouteLabel(), hop.getEntryPort()), hop.getRateKbps());
+        if (leg != null) {
+            router.getLedger().release(leg, Objects.requireNonNullElse(previousKbps, 0L));
+            router.getLedger().reserve(leg, hop.getRateKbps());
         }
     }
 

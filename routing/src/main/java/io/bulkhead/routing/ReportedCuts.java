@@ -91,11 +91,6 @@ public final class ReportedCuts {
         return group > 0 && group < masks.length;
     }
 
-    /** Returns whether no report between the two has changed the side of a cut. */
-    public boolean hasSameSides(ReportedCuts other) {
-        return Arrays.equals(masks, other.masks);
-    }
-
     public long getFreeKbps(int cut) {
         return freeKbps[cut];
     }

@@ -15,8 +15,6 @@ final class SearchTree {
 
     private static final long NO_COST = Long.MAX_VALUE;
 
-    private static final ThreadLocal<SearchTree> THREAD_TREE = ThreadLocal.withInitial(() -> new SearchTree(0));
-
     private final LongMinHeap queue = new LongMinHeap();
     private final long[] costs;
     private final int[] predecessors;
@@ -32,20 +30,8 @@ final class SearchTree {
         visitedNodes = new int[nodeCount];
     }
 
-    /** Returns a tree of at least {@code nodeCount} nodes that all searches on the calling thread share. */
-    static SearchTree getThreadTree(int nodeCount) {
-        if (THREAD_TREE.get().getNodeCount() < nodeCount) {
-            THREAD_TREE.set(new SearchTree(nodeCount));
-        }
-        return THREAD_TREE.get();
-    }
-
     static int getLatencyUs(long cost) {
         return (int) (cost & (PENALTY - 1));
-    }
-
-    int getNodeCount() {
-        return costs.length;
     }
 
     void clear() {
@@ -70,22 +56,8 @@ final class SearchTree {
         return costs[node] != NO_COST;
     }
 
-    /** Gives the node a cost that no label can lower, so that the search tests it only once. */
-    void excludeNode(int node) {
-        setLabelWithoutQueueing(node, -1, NO_NODE);
-    }
-
     int getPredecessor(int node) {
         return predecessors[node];
-    }
-
-    /** Returns the length of the node's chain of predecessors, which must be nodes. */
-    int countPredecessors(int node) {
-        int count = 0;
-        for (int ancestor = predecessors[node]; ancestor != NO_NODE; ancestor = predecessors[ancestor]) {
-            count++;
-        }
-        return count;
     }
 
     /** Gives the node a lower cost. {@code remainingUs} is a consistent lower bound on its latency to the target. */

@@ -1,4 +1,4 @@
-package io.bulkhead.allocation;
+package io.bulkhead.node;
 
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
-/** The synthetic input of the warm-ups: rings with chords, with links that a few dozen flows fill. */
-public final class WarmUpNetwork {
+/** The synthetic input of {@link ParentWarmUp}: rings with chords, with links that a few dozen flows fill. */
+final class WarmUpNetwork {
     private static final int DOMAIN_COUNT = 12;
     private static final int RING_SIZE = 16;
     private static final int SWITCH_COUNT = DOMAIN_COUNT * RING_SIZE;
@@ -27,7 +27,7 @@ public final class WarmUpNetwork {
 
     private WarmUpNetwork() {}
 
-    public static Inventories createInventories(Random random) {
+    static Inventories createInventories(Random random) {
         List<Domain> domains = new ArrayList<>();
         List<Switch> switches = new ArrayList<>();
         List<Endpoint> endpoints = new ArrayList<>();
@@ -61,7 +61,7 @@ public final class WarmUpNetwork {
         }
     }
 
-    public static FlowSpec createFlow(Random random) {
+    static FlowSpec createFlow(Random random) {
         FlowSpec.Builder spec = FlowSpec.newBuilder()
                 .setSource("e" + random.nextInt(SWITCH_COUNT))
                 .setDestination("e" + random.nextInt(SWITCH_COUNT))
