@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id names the match and the entry's version
  * @param state {@code kept}, or {@code discarding} until its switch confirms the discard
- * @param destination null if no endpoint has {@code destinationIp}
+ * @param destination null if its packets are addressed to no endpoint
  * @param reverse whether it carries the replies of a bidirectional flow, whose source port is {@code port}
+ * @param match its packets as text, in place of {@code destinationIp} and {@code protocol}; null for one port between two hosts
  * @param storedFlowId the flow that has its match and an earlier request, if there is one
  * @param spec its request by its domain's word, unless that has lost it too
  */
@@ -20,10 +21,11 @@ public record Orphan(
         String domain,
         String source,
         @Nullable String destination,
-        String destinationIp,
-        IpProtocol protocol,
+        @Nullable String destinationIp,
+        @Nullable IpProtocol protocol,
         int port,
         boolean reverse,
+        @Nullable String match,
         int bandwidthKbps,
         int pathCount,
         @Nullable String storedFlowId,

@@ -687,13 +687,27 @@ components:
 
     FlowSpec:
       type: object
-      required: [source, destination, protocol, port, bandwidth_kbps, max_latency_us]
+      required: [source, destination, bandwidth_kbps, max_latency_us]
       properties:
         id: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$", description: Defaults to the ID in the path.}
         source: {type: string, description: An endpoint.}
         destination: {type: string, description: Another endpoint.}
-        protocol: {type: string, enum: [udp, tcp]}
-        port: {type: integer, minimum: 1, maximum: 65535, description: The destination port.}
+        protocol:
+          description: Required without `ethernet`. A number takes all packets of that IP protocol, so 6 takes every TCP port.
+          oneOf:
+            - {type: string, enum: [udp, tcp, icmp, any]}
+            - {type: integer, minimum: 0, maximum: 255}
+        port: {type: integer, minimum: 1, maximum: 65535, description: "The destination port. Required with `udp` and `tcp`, and otherwise absent."}
+        source_prefix: {type: string, example: 10.1.1.0/25, description: "An address or a prefix within the source. The default is all of it."}
+        destination_prefix: {type: string, example: 10.9.1.11, description: Likewise within the destination.}
+        allow_fragments:
+          type: boolean
+          default: false
+          description: >-
+            With a `port`: also carry every fragment of the protocol between the addresses, whatever its port.
+            A flow without a port always carries its fragments.
+        group_ip: {type: string, example: 239.1.1.1, description: The multicast address to which the source sends.}
+        ethernet: {$ref: "#/components/schemas/EthernetStream"}
         bandwidth_kbps: {type: integer, minimum: 1, maximum: 1000000000}
         max_latency_us: {type: integer, minimum: 1, maximum: 1000000000}
         priority: {type: integer, minimum: 0, maximum: 7, default: 0, description: 7 is restored first.}
@@ -718,6 +732,16 @@ components:
           description: >-
             With `one_plus_one`, two disjoint paths carry every packet, and the destination gets both copies.
             An empty `diversity` then becomes `link`.
+
+    EthernetStream:
+      type: object
+      description: The frames from the source's port that the flow carries unchanged, in place of IP packets.
+      required: [destination_mac, ether_type]
+      properties:
+        destination_mac: {type: string, example: "01:0c:cd:01:00:01"}
+        ether_type: {type: string, pattern: "^0[xX][0-9A-Fa-f]{1,4}$", example: "0x88b8", description: "Not that of IPv4, ARP, a VLAN tag or MPLS."}
+        vlan_id: {type: integer, minimum: 0, maximum: 4094, description: Absent for untagged frames.}
+        pcp: {type: integer, minimum: 0, maximum: 7, description: "The priority in the tag. Required with `vlan_id`."}
 
     FlowState: {type: string, enum: [pending, installed, refused, deleted]}
 
@@ -972,10 +996,11 @@ components:
 
     Endpoint:
       type: object
-      required: [id, domain]
+      required: [id, domain, addresses]
       properties:
         id: {type: string}
         domain: {type: string}
+        addresses: {type: array, items: {type: string}, description: "A host's address, or the prefixes of a LAN."}
 
     QuarantineRequest:
       type: object
@@ -1154,16 +1179,20 @@ components:
 
     Orphan:
       type: object
-      required: [id, state, domain, source, destination_ip, protocol, port, reverse, bandwidth_kbps, path_count]
+      required: [id, state, domain, source, port, reverse, bandwidth_kbps, path_count]
       properties:
         id: {type: string, description: Names the match and the entry's version.}
         state: {type: string, enum: [kept, discarding], description: The parent does not check that it delivers.}
         domain: {type: string, description: The domain or region of `source`.}
         source: {type: string}
-        destination: {type: string, nullable: true, description: Null if no endpoint has `destination_ip`.}
-        destination_ip: {type: string}
-        protocol: {type: string, enum: [udp, tcp]}
+        destination: {type: string, nullable: true, description: Null if its packets are addressed to no endpoint.}
+        destination_ip: {type: string, nullable: true}
+        protocol: {type: string, nullable: true, description: "`udp` or `tcp`."}
         port: {type: integer}
+        match:
+          type: string
+          nullable: true
+          description: Its packets as text, in place of `destination_ip` and `protocol`. Null for one port between two hosts.
         reverse: {type: boolean, description: "It carries a bidirectional flow's replies, whose source port is `port`."}
         bandwidth_kbps: {type: integer}
         path_count: {type: integer}

@@ -8,6 +8,6 @@ public enum Profile {
     /** Also the machines' speed, the controllers' settings, storms, long outages, lost disks, and liars with one tactic. */
     FULL,
 
-    /** Also the flows that a substation needs, such as those with 1+1 protection. */
+    /** Also station LANs, any IP traffic, streams, and 1+1 protection. */
     SUBSTATION
 }

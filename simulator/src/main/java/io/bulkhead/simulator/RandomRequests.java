@@ -4,6 +4,7 @@ import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.Protection;
+import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.simulator.cluster.Operator;
@@ -63,7 +64,8 @@ final class RandomRequests {
                 case 5 -> putFlow(drawMatch(spec.toBuilder()));
                 case 6 ->
                     putFlow(spec.toBuilder()
-                            .setBidirectional(spec.getBidirectional() ^ scheduler.drawChance(0.3))
+                            .setBidirectional((spec.getBidirectional() ^ scheduler.drawChance(0.3))
+                                    && !PacketMatches.isStream(spec))
                             .setPriority(scheduler.getRandom().nextInt(8)));
                 case 7, 8 -> putFlow(spec.toBuilder().setBandwidthKbps(scheduler.drawElement(BANDWIDTHS_KBPS)));
                 default -> putFlow(drawRules(spec.toBuilder()));
@@ -95,12 +97,16 @@ final class RandomRequests {
         int sourceIndex = scheduler.getRandom().nextInt(endpoints.size());
         // Endpoints are in order of their domains, so the next one is often in the same domain.
         int offset = scheduler.drawChance(0.3) ? 1 : scheduler.getRandom().nextInt(1, endpoints.size());
-        return spec.setSource(endpoints.get(sourceIndex).id())
+        spec.setSource(endpoints.get(sourceIndex).id())
                 .setDestination(
                         endpoints.get((sourceIndex + offset) % endpoints.size()).id())
                 .setProtocol(scheduler.drawChance(0.5) ? IpProtocol.UDP : IpProtocol.TCP)
                 .setBidirectional(scheduler.drawChance(0.25))
                 .setPort(++lastPort);
+        if (hasSubstations) {
+            RandomStations.drawMatch(scheduler, network, spec);
+        }
+        return spec;
     }
 
     private FlowSpec.Builder drawRules(FlowSpec.Builder spec) {

@@ -234,10 +234,9 @@ final class FlowImportCommand extends ApiCommand {
     private Map<String, Integer> countKeptRules(List<Row> rows) {
         Map<String, Integer> counts = new TreeMap<>();
         for (Row row : rows) {
-            StoredFlow stored = storedFlows.get(row.spec().getId());
+            FlowSpec merged = mergeSpec(row);
             for (FieldDescriptor field : row.omittedFields()) {
-                if (stored != null
-                        && !stored.spec().getField(field).equals(row.spec().getField(field))) {
+                if (!merged.getField(field).equals(row.spec().getField(field))) {
                     counts.merge(field.getName(), 1, Integer::sum);
                 }
             }

@@ -3,11 +3,11 @@ package io.bulkhead.cli.api;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowSpec;
-import io.bulkhead.model.FlowSpecs;
-import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.MatchFields;
 import io.bulkhead.model.Protection;
 import java.util.ArrayList;
 import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -22,11 +22,8 @@ final class FlowSpecOptions {
     @Option(names = "--destination", required = true, paramLabel = "ENDPOINT", description = "Where packets leave.")
     private String destination;
 
-    @Option(names = "--protocol", required = true, paramLabel = "udp|tcp", description = "The IP protocol.")
-    private String protocol;
-
-    @Option(names = "--port", required = true, paramLabel = "PORT", description = "The destination port.")
-    private int port;
+    @Mixin
+    private MatchOptions match;
 
     @Option(names = "--bandwidth-kbps", required = true, paramLabel = "N", description = "Reserved on every link.")
     private int bandwidthKbps;
@@ -76,8 +73,6 @@ final class FlowSpecOptions {
                 .setId(id)
                 .setSource(source)
                 .setDestination(destination)
-                .setProtocol(EnumNames.parseName(IpProtocol.class, "protocol", protocol))
-                .setPort(port)
                 .setBandwidthKbps(bandwidthKbps)
                 .setMaxLatencyUs(maxLatencyUs)
                 .setPriority(priority)
@@ -87,6 +82,6 @@ final class FlowSpecOptions {
                 .setProtection(EnumNames.parseName(Protection.class, "protection", protection))
                 .addAllExcludeDomains(excludedDomains);
         diversity.forEach(kind -> spec.addDiversity(EnumNames.parseName(Diversity.class, "diversity", kind)));
-        return FlowSpecs.validate(spec.build());
+        return MatchFields.completeSpec(spec, match.getFields());
     }
 }

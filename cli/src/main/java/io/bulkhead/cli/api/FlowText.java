@@ -5,6 +5,7 @@ import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.model.match.PacketMatches;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ final class FlowText {
                 lines,
                 "match",
                 spec.getSource() + (spec.getBidirectional() ? " <> " : " > ") + spec.getDestination() + " "
-                        + formatPort(spec));
+                        + PacketMatches.formatMatch(spec));
         addLine(lines, "bandwidth", spec.getBandwidthKbps() + " kbit/s");
         addLine(
                 lines,
@@ -81,7 +82,7 @@ final class FlowText {
     }
 
     static String formatPort(FlowSpec spec) {
-        return EnumNames.formatName(spec.getProtocol()) + "/" + spec.getPort();
+        return PacketMatches.formatService(spec);
     }
 
     static String formatPath(Flow.Path path) {

@@ -51,10 +51,13 @@ public final class OrphanCommand {
                     .addColumn("SOURCE", Orphan::source)
                     .addColumn(
                             "DESTINATION",
-                            orphan -> Objects.requireNonNullElse(orphan.destination(), orphan.destinationIp()))
+                            orphan -> Objects.requireNonNullElse(
+                                    orphan.destination(), Objects.requireNonNullElse(orphan.destinationIp(), "")))
                     .addColumn(
                             "PORT",
-                            orphan -> EnumNames.formatName(orphan.protocol()) + "/" + orphan.port()
+                            orphan -> (orphan.protocol() == null
+                                            ? orphan.match()
+                                            : EnumNames.formatName(orphan.protocol()) + "/" + orphan.port())
                                     + (orphan.reverse() ? " (replies)" : ""))
                     .addColumn("KBPS", Orphan::bandwidthKbps)
                     .addColumn(

@@ -25,7 +25,6 @@ import java.util.TreeMap;
 /** Rejects a well-formed network that could not work once deployed. */
 final class NetworkChecks {
     private static final int MAX_LISTED_COUNT = 20;
-    private static final long MULTICAST_MAC_BIT = 1L << 40;
 
     private final Network network;
 
@@ -37,7 +36,9 @@ final class NetworkChecks {
 
     static Network readNetwork(Path file) throws IOException {
         NetworkChecks checks = new NetworkChecks(NetworkFile.read(file));
-        checks.network.endpoints().forEach(checks::checkAddress);
+        checks.network.endpoints().stream()
+                .filter(endpoint -> !endpoint.isLan())
+                .forEach(checks::checkAddress);
         checks.checkSrlgIds();
         Inventories.split(checks.network, () -> 0).parent().getDomainsList().forEach(checks::checkCoordinates);
         if (!checks.errors.isEmpty()) {
@@ -55,7 +56,7 @@ final class NetworkChecks {
         } else if (firstOctet == 0 || firstOctet == 127 || firstOctet >= 224) {
             errors.add(prefix + "is a multicast, loopback or reserved address; expected the unicast address of a host");
         }
-        if ((endpoint.mac() & MULTICAST_MAC_BIT) != 0) {
+        if (Addresses.isMulticastMac(endpoint.mac())) {
             errors.add("endpoint " + endpoint.id() + ": mac=\"" + Addresses.formatMac(endpoint.mac())
                     + "\" is a multicast address; expected the address of a host, whose first octet is even");
         }

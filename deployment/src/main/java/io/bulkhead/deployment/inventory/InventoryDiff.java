@@ -7,6 +7,7 @@ import io.bulkhead.deployment.inventory.InventoryChange.Operation;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.model.network.Addresses;
 import io.bulkhead.model.network.LinkCapacities;
 import io.bulkhead.model.network.Network;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ public final class InventoryDiff {
     /** Each group checks its flows' paths after a change, and moves those that a latency or an SRLG has made noncompliant. */
     private static final Set<String> NON_DISRUPTIVE_FIELDS =
             Set.of("kind", "contract", "site_a", "site_b", "reservable_kbps", "latency_us");
+
+    /** They change only how an endpoint's switch answers ARP and addresses its frames. */
+    private static final Set<String> DEVICE_FIELDS = Set.of("mac", "hosts", "next_hop_mac", "gateway_ip", "port_group");
 
     private static final String CAPACITY_FIELD = "capacity_kbps";
     private static final String DATAPATH_FIELD = "datapath_id";
@@ -106,18 +110,32 @@ public final class InventoryDiff {
             Object newValue = after.fields.getField(field);
             if (!oldValue.equals(newValue)) {
                 String name = field.getName();
-                details.add(oldValue instanceof Message ? name : name + " " + oldValue + " -> " + newValue);
+                details.add(
+                        oldValue instanceof Message || field.isRepeated()
+                                ? name
+                                : name + " " + formatValue(name, oldValue) + " -> " + formatValue(name, newValue));
                 boolean isCapacityIncrease = name.equals(CAPACITY_FIELD) && (long) newValue > (long) oldValue;
                 // The ID of another switch would have that one take this one's rules.
                 boolean isReplacement = name.equals(DATAPATH_FIELD)
                         && previous.stream()
                                 .noneMatch(other -> other.fields instanceof SwitchEntry entry
                                         && newValue.equals(entry.getDatapathId()));
-                isDisruptive |= !isCapacityIncrease && !isReplacement && !NON_DISRUPTIVE_FIELDS.contains(name);
+                isDisruptive |= !isCapacityIncrease
+                        && !isReplacement
+                        && !NON_DISRUPTIVE_FIELDS.contains(name)
+                        && !DEVICE_FIELDS.contains(name);
             }
         }
         return new InventoryChange(
                 Operation.MODIFY, key.kind, key.id, before.number, String.join(", ", details), isDisruptive);
+    }
+
+    private static String formatValue(String field, Object value) {
+        return switch (field) {
+            case "mac", "next_hop_mac" -> Addresses.formatMac((long) value);
+            case "ip", "gateway_ip" -> Addresses.formatIp((int) value);
+            default -> value.toString();
+        };
     }
 
     private static Map<Key, Element> indexElements(ParentInventory inventory) {

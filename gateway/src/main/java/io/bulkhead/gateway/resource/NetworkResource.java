@@ -10,6 +10,7 @@ import io.bulkhead.gateway.parent.FlowMirror;
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.match.Prefixes;
 import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.GatewayMessage;
@@ -48,7 +49,7 @@ public final class NetworkResource {
 
     private record Quarantine(String domain, boolean quarantined) {}
 
-    private record Endpoint(String id, String domain) {}
+    private record Endpoint(String id, String domain, List<String> addresses) {}
 
     private final ParentLink parent;
     private final ChangeSender sender;
@@ -85,7 +86,12 @@ public final class NetworkResource {
         return request.sendLargeJson(() -> Map.of(
                 "endpoints",
                 inventory.getInventory().getEndpointsList().stream()
-                        .map(endpoint -> new Endpoint(endpoint.getId(), inventory.getDomainId(endpoint.getDomain())))
+                        .map(endpoint -> new Endpoint(
+                                endpoint.getId(),
+                                inventory.getDomainId(endpoint.getDomain()),
+                                Prefixes.listPrefixes(endpoint).stream()
+                                        .map(Prefixes::formatPrefix)
+                                        .toList()))
                         .toList()));
     }
 

@@ -9,6 +9,7 @@ import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.model.network.Addresses;
 import io.bulkhead.protocol.DiscardOrphans;
 import io.bulkhead.protocol.GatewayMessage;
@@ -33,10 +34,11 @@ public final class OrphanResource {
             String domain,
             String source,
             @Nullable String destination,
-            String destinationIp,
-            IpProtocol protocol,
+            @Nullable String destinationIp,
+            @Nullable IpProtocol protocol,
             int port,
             boolean reverse,
+            @Nullable String match,
             int bandwidthKbps,
             int pathCount,
             @Nullable String storedFlowId,
@@ -76,16 +78,21 @@ public final class OrphanResource {
     }
 
     private static OrphanView describeOrphan(Orphan orphan, InventoryIndex inventory) {
+        boolean isPlain = !orphan.hasMatch();
         return new OrphanView(
                 orphan.getId(),
                 orphan.getIsDiscarded() ? "discarding" : "kept",
                 inventory.getEndpointDomainId(orphan.getSource()),
                 orphan.getSource(),
                 findText(orphan.getDestination()),
-                Addresses.formatIp(orphan.getDestinationIp()),
-                orphan.getProtocol(),
-                orphan.getPort(),
+                isPlain ? Addresses.formatIp(orphan.getDestinationIp()) : null,
+                isPlain ? orphan.getProtocol() : null,
+                isPlain ? orphan.getPort() : orphan.getMatch().getPort(),
                 orphan.getReverse(),
+                isPlain
+                        ? null
+                        : PacketMatches.formatMatch(
+                                PacketMatches.toSpec(orphan.getMatch()).build()),
                 orphan.getBandwidthKbps(),
                 orphan.getVersionsCount(),
                 findText(orphan.getStoredFlowId()),

@@ -68,7 +68,7 @@ async function describeFlow(id, topology, createFormButton) {
     ["Confirmed by", flow.confirmed_by.join(", ")],
     ["Forwarding", describeForwarding(flow)],
     ["Reason", flow.reason ? `${flow.reason}: ${flow.detail}` : ""],
-    ["Match", `${spec.source} › ${spec.destination}, ${spec.protocol}/${spec.port}`],
+    ["Match", `${spec.source} › ${spec.destination}, ${formatMatch(spec)}`],
     ["Rules", `${formatCount(spec.bandwidth_kbps)} kbit/s within ${formatLatency(spec.max_latency_us)}`],
     ["Priority", `${spec.priority} (up to ${formatCount(flow.max_queue_delay_ms)} ms in queues)`],
     ["Diversity", spec.diversity.join(", ")],
@@ -176,6 +176,19 @@ const KINDS = {
 const createTitle = (selection) => createElement("h2", {}, `${KINDS[selection.kind].title} ${selection.id}`);
 
 const describeEmptySelection = () => [createHint("Select a domain or link on the map, or a flow in the table.")];
+
+function formatMatch({ ethernet, protocol, port, ...spec }) {
+  const destination = ethernet?.destination_mac ?? spec.group_ip ?? spec.destination_prefix;
+  return [
+    ethernet ? `ethernet/${ethernet.ether_type}` : `${protocol}${port ? `/${port}` : ""}`,
+    spec.source_prefix && `from ${spec.source_prefix}`,
+    destination && `to ${destination}`,
+    ethernet?.vlan_id !== undefined && `vlan ${ethernet.vlan_id} pcp ${ethernet.pcp}`,
+    spec.allow_fragments && "with fragments",
+  ]
+    .filter(Boolean)
+    .join(" ");
+}
 
 export const describeLoading = (selection) =>
   selection ? [createTitle(selection), createHint("Loading…")] : describeEmptySelection();

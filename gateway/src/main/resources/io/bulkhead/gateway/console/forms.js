@@ -5,6 +5,19 @@ const splitList = (text) => text.split(/[\s,|]+/).filter(Boolean);
 const getFlowPath = (id) => `/v1/flows/${encodeURIComponent(id)}`;
 const getQuarantinePath = (domain) => `/v1/domains/${encodeURIComponent(domain)}/quarantine`;
 
+const createIntegerInput = (min, max) => ({ type: "number", min, max, parse: (text) => (text ? Number(text) : undefined) });
+const OPTIONAL_IP_INPUT = { parse: (text) => text || undefined, protocols: ["udp", "tcp", "icmp", "any", "number"] };
+
+/** Returns the request for the values of the flow form. */
+function createSpec({ protocol, protocol_number: protocolNumber, ...values }) {
+  const spec = protocol === "ethernet" ? { ethernet: {} } : { protocol: protocolNumber ?? protocol };
+  for (const [name, value] of Object.entries(values)) {
+    const [field, member] = name.split(".");
+    (member ? spec[field] : spec)[member ?? field] = value;
+  }
+  return spec;
+}
+
 const ELEMENT_FIELDS = [
   { name: "kind", label: "Kind", options: ["link", "switch", "srlg", "domain"] },
   { name: "id", label: "ID", required: true },
@@ -19,7 +32,8 @@ export function getDrainPath({ kind, id, domain }) {
 export const fetchDomain = async (id) => requireById((await getJson("/v1/domains")).domains, id);
 
 /**
- * The console's forms. A field has the attributes of its input, and `parse` if its value is not text. `submit` gets the
+ * The console's forms. A field has the attributes of its input, `parse` if its value is not text, and `protocols` if
+ * it applies only to some. `submit` gets the
  * values by name and a function like `callApi`, and may return what to select next, or null for nothing. `check` may throw
  * to keep the request from being sent. `describe` returns elements that show what it applies to. `conflictMessage` explains a 412. A form with `isInHeader` has a button in the header.
  */
@@ -31,8 +45,17 @@ export const FORMS = {
       { name: "id", label: "ID", required: true },
       { name: "source", label: "Source", required: true, placeholder: "endpoint" },
       { name: "destination", label: "Destination", required: true, placeholder: "endpoint" },
-      { name: "protocol", label: "Protocol", options: ["udp", "tcp"] },
-      { name: "port", label: "Port", type: "number", min: 1, max: 65535, required: true, parse: Number },
+      { name: "protocol", label: "Protocol", options: ["udp", "tcp", "icmp", "any", "number", "ethernet"] },
+      { name: "protocol_number", label: "Protocol number", ...createIntegerInput(0, 255), required: true, protocols: ["number"] },
+      { name: "port", label: "Port", ...createIntegerInput(1, 65535), required: true, protocols: ["udp", "tcp"] },
+      { name: "source_prefix", label: "Source prefix", placeholder: "all of the source", ...OPTIONAL_IP_INPUT },
+      { name: "destination_prefix", label: "Destination prefix", placeholder: "all of the destination", ...OPTIONAL_IP_INPUT },
+      { name: "group_ip", label: "Multicast group", ...OPTIONAL_IP_INPUT },
+      { name: "allow_fragments", label: "Allow fragments", type: "checkbox", protocols: ["udp", "tcp"] },
+      { name: "ethernet.destination_mac", label: "Destination MAC", required: true, protocols: ["ethernet"] },
+      { name: "ethernet.ether_type", label: "EtherType", value: "0x88b8", required: true, protocols: ["ethernet"] },
+      { name: "ethernet.vlan_id", label: "VLAN", placeholder: "untagged", ...createIntegerInput(0, 4094), protocols: ["ethernet"] },
+      { name: "ethernet.pcp", label: "Priority in the tag", ...createIntegerInput(0, 7), protocols: ["ethernet"] },
       { name: "bandwidth_kbps", label: "Bandwidth (kbit/s)", type: "number", min: 1, required: true, parse: Number },
       { name: "max_latency_us", label: "Max latency (µs)", type: "number", min: 1, required: true, parse: Number },
       { name: "priority", label: "Priority", type: "number", min: 0, max: 7, value: 0, parse: Number },
@@ -44,7 +67,8 @@ export const FORMS = {
       { name: "pinned", label: "Pinned", type: "checkbox" },
     ],
     conflictMessage: "A flow with this ID already exists.",
-    async submit(spec, sendChange) {
+    async submit(values, sendChange) {
+      const spec = createSpec(values);
       await sendChange("PUT", getFlowPath(spec.id), spec, { "If-None-Match": "*" });
       return { kind: "flow", id: spec.id };
     },
@@ -128,7 +152,7 @@ export const FORMS = {
   },
 };
 
-function createInput({ label, options, parse, ...attributes }, initialValue) {
+function createInput({ label, options, parse, protocols, ...attributes }, initialValue) {
   const input = options
     ? createElement("select", attributes, ...options.map((option) => createElement("option", {}, option)))
     : createElement("input", attributes);
@@ -138,9 +162,19 @@ function createInput({ label, options, parse, ...attributes }, initialValue) {
   return createElement("label", {}, label, input);
 }
 
+/** Hides the fields that do not apply to the selected protocol. */
+function showApplicableFields(form, { elements }) {
+  for (const { name, protocols } of form.fields.filter((field) => field.protocols)) {
+    const input = elements.namedItem(name);
+    input.disabled = !protocols.includes(elements.namedItem("protocol").value);
+    input.parentElement.hidden = input.disabled;
+  }
+}
+
 function readValues(form, formElement) {
+  const fields = form.fields.filter(({ name }) => !formElement.elements.namedItem(name).disabled);
   return Object.fromEntries(
-    form.fields.map(({ name, type, parse = String }) => {
+    fields.map(({ name, type, parse = String }) => {
       const input = formElement.elements.namedItem(name);
       return [name, type === "checkbox" ? input.checked : parse(input.value.trim())];
     }),
@@ -167,6 +201,8 @@ function openForm(form, initialValues, onSubmitted) {
     error,
     createElement("div", { className: "buttons" }, submitButton, cancelButton),
   );
+  formElement.onchange = () => showApplicableFields(form, formElement);
+  showApplicableFields(form, formElement);
   let isSent = false;
   // By values: the key of an attempt whose outcome is unknown, so that its repetition gets the first response.
   const idempotencyKeys = new Map();

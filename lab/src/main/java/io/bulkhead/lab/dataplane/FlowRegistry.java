@@ -3,6 +3,7 @@ package io.bulkhead.lab.dataplane;
 import io.bulkhead.lab.dataplane.replay.FlowDeclaration;
 import io.bulkhead.lab.dataplane.replay.FlowHeaders;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.model.network.Network;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -45,7 +46,8 @@ public final class FlowRegistry {
             declarations.add(new FlowDeclaration(nowNs, flow.getId(), false, headers));
         }
         if (flow.getBidirectional()) {
-            declarations.add(new FlowDeclaration(nowNs, flow.getId(), true, headers.swapEndpoints()));
+            declarations.add(new FlowDeclaration(
+                    nowNs, flow.getId(), true, FlowHeaders.of(PacketMatches.reverseSpec(flow), network)));
         }
         return traffic;
     }

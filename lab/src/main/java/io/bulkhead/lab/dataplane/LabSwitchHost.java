@@ -38,8 +38,7 @@ public final class LabSwitchHost {
         }
         Wiring wiring = new Wiring(NetworkFile.read(directory.getNetworkFile()));
         Map<Integer, Recorder> recorders = Maps.toMap(
-                settings.layout().listPartitions(hostIndex),
-                partition -> new Recorder(wiring.getNetwork(), directory, partition));
+                settings.layout().listPartitions(hostIndex), partition -> new Recorder(wiring, directory, partition));
         IntFunction<Recorder> getRecorder = partition -> Objects.requireNonNull(recorders.get(partition));
         SwitchHost host = SwitchHost.start(
                 new SwitchHostConfig(deployment, wiring, settings.layout(), hostIndex, settings.limits()),

@@ -3,6 +3,7 @@ package io.bulkhead.lab.dataplane;
 import io.bulkhead.lab.dataplane.replay.FlowHeaders;
 import io.bulkhead.softswitch.pipeline.Frame;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,16 +16,18 @@ record PacketTrace(IntArrayList words) {
     private static final int SENT_NS = 4;
     private static final int COOKIE = 6;
     private static final int IS_FURTHER_COPY = 8;
-    private static final int FIRST_LINK = 9;
+    private static final int DELIVERED_HASH = 9;
+    private static final int FIRST_LINK = 10;
     private static final int INITIAL_CAPACITY = FIRST_LINK + 16;
 
     /** Bounds the trace of a packet in a forwarding loop. */
     private static final int MAX_LINK_COUNT = 1000;
 
-    static void attach(Frame frame, int flowIndex, int sequence, FlowHeaders headers, long sentNs) {
+    static void attach(Frame frame, int flowIndex, int sequence, FlowHeaders headers, int deliveredHash, long sentNs) {
         int[] words = new int[INITIAL_CAPACITY];
         words[FLOW_INDEX] = flowIndex;
         words[SEQUENCE] = sequence;
+        words[DELIVERED_HASH] = deliveredHash;
         words[SOURCE] = headers.source();
         words[DESTINATION] = headers.destination();
         PacketTrace trace = new PacketTrace(IntArrayList.wrap(words, FIRST_LINK));
@@ -50,6 +53,11 @@ record PacketTrace(IntArrayList words) {
     /** Returns whether the ingress entry has sent another copy before this one. */
     boolean isFurtherCopy() {
         return words.getInt(IS_FURTHER_COPY) != 0;
+    }
+
+    /** Returns whether {@code frame} has the bytes with which its destination must get it. */
+    boolean isIntact(Frame frame) {
+        return FlowHeaders.hashFrame(ByteBuffer.wrap(frame.toByteArray())) == words.getInt(DELIVERED_HASH);
     }
 
     void addLink(int linkIndex) {

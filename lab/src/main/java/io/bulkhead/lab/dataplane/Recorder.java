@@ -1,9 +1,8 @@
 package io.bulkhead.lab.dataplane;
 
-import io.bulkhead.lab.dataplane.replay.FlowHeaders;
 import io.bulkhead.lab.evidence.PacketRecord.Outcome;
-import io.bulkhead.model.network.Network;
 import io.bulkhead.softswitch.link.FabricObserver;
+import io.bulkhead.softswitch.link.Wiring;
 import io.bulkhead.softswitch.pipeline.DropReason;
 import io.bulkhead.softswitch.pipeline.Frame;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -11,14 +10,14 @@ import java.util.concurrent.CompletableFuture;
 
 /** Records one partition's table changes, and the outcome of each packet that ends there. {@link Recordings} reads them. */
 final class Recorder implements FabricObserver {
-    private final Network network;
+    private final Wiring wiring;
     private final RecordFile tableChanges;
     private final RecordFile packetRuns;
     private final Long2ObjectOpenHashMap<PacketRun> openRuns = new Long2ObjectOpenHashMap<>();
     private long finishedPacketCount;
 
-    Recorder(Network network, StateDirectory directory, int partition) {
-        this.network = network;
+    Recorder(Wiring wiring, StateDirectory directory, int partition) {
+        this.wiring = wiring;
         tableChanges = new RecordFile(directory.getTableChangesFile(partition));
         packetRuns = new RecordFile(directory.getPacketRunsFile(partition));
     }
@@ -61,8 +60,7 @@ final class Recorder implements FabricObserver {
     public void onDelivered(Frame frame, int endpointIndex) {
         PacketTrace trace = PacketTrace.find(frame);
         if (trace != null) {
-            boolean isAccepted = endpointIndex == trace.getDestination()
-                    && FlowHeaders.isAddressedTo(frame, network.endpoints().get(endpointIndex));
+            boolean isAccepted = endpointIndex == wiring.getPortOwner(trace.getDestination()) && trace.isIntact(frame);
             finishPacket(frame, trace, isAccepted ? Outcome.DELIVERED : Outcome.MISDELIVERED);
         }
     }

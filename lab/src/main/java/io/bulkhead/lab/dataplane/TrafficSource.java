@@ -2,11 +2,13 @@ package io.bulkhead.lab.dataplane;
 
 import io.bulkhead.lab.dataplane.FlowRegistry.Traffic;
 import io.bulkhead.lab.dataplane.replay.FlowHeaders;
+import io.bulkhead.model.match.SampleFrame;
 import io.bulkhead.softswitch.link.Fabric;
 import io.bulkhead.softswitch.link.Wiring;
 import io.bulkhead.softswitch.pipeline.Frame;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,16 +38,18 @@ final class TrafficSource {
         final int flowIndex;
         final FlowHeaders headers;
         final byte[] frame;
+        final int deliveredHash;
 
         /** The senders with the same period and phase. */
         final List<Sender> slot;
 
         int sequence;
 
-        Sender(int flowIndex, FlowHeaders headers, byte[] frame, List<Sender> slot) {
+        Sender(int flowIndex, FlowHeaders headers, SampleFrame sample, List<Sender> slot) {
             this.flowIndex = flowIndex;
             this.headers = headers;
-            this.frame = frame;
+            frame = sample.getSent();
+            deliveredHash = FlowHeaders.hashFrame(ByteBuffer.wrap(sample.getDelivered()));
             this.slot = slot;
         }
     }
@@ -89,7 +93,8 @@ final class TrafficSource {
         int stride = traffic.isSampled() ? sampledSlotStride : slotStride;
         List<Sender> slot = period.get(
                 stride * Math.floorMod(HashCommon.mix(sourceDomain << 32 | destinationDomain), period.size() / stride));
-        Sender sender = new Sender(traffic.flowIndex(), headers, headers.createFrame(wiring.getNetwork()), slot);
+        Sender sender =
+                new Sender(traffic.flowIndex(), headers, headers.createSample(wiring.getNetwork(), false), slot);
         slot.add(sender);
         sendersByFlow.put(sender.flowIndex, sender);
         if (traffic.isSampled() && !isSampleTicking) {
@@ -134,7 +139,8 @@ final class TrafficSource {
 
     private void sendPacket(Sender sender) {
         Frame frame = new Frame(sender.frame);
-        PacketTrace.attach(frame, sender.flowIndex, sender.sequence++, sender.headers, fabric.getTimeNs());
+        PacketTrace.attach(
+                frame, sender.flowIndex, sender.sequence++, sender.headers, sender.deliveredHash, fabric.getTimeNs());
         sentPacketCount++;
         fabric.sendFromEndpoint(sender.headers.source(), frame);
     }

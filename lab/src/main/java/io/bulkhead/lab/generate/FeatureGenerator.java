@@ -1,16 +1,36 @@
 package io.bulkhead.lab.generate;
 
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.LanHost;
 import io.bulkhead.model.Protection;
+import io.bulkhead.model.match.Prefixes;
+import io.bulkhead.model.network.Endpoint;
+import io.bulkhead.model.network.Lan;
+import io.bulkhead.model.network.Network;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Gives a share of the flows a substation's features. It has its own random generator, so the workload is otherwise the one
  * that the seed gives without them.
  */
 final class FeatureGenerator {
+    /** Of the flows with a feature. The others get another match. */
+    private static final double PROTECTED_FRACTION = 1.0 / 3;
+
+    private static final int FIRST_LAN_ADDRESS = 11 << 24;
+    private static final int LAN_PREFIX_LENGTH = 28;
+    private static final int LAN_HOST_COUNT = 4;
+
     private final double share;
     private final Random random;
+    private final Set<String> changedIds = new HashSet<>();
+    private final List<Endpoint> lans = new ArrayList<>();
 
     /** The flows that were selected, and to which no feature applied. Later flows take their turn. */
     private int deferredCount;
@@ -20,9 +40,53 @@ final class FeatureGenerator {
         random = new Random(~seed);
     }
 
-    FlowSpec addFeatures(FlowSpec flow) {
-        deferredCount += random.nextDouble() < share ? 1 : 0;
-        if (deferredCount == 0 || flow.getDiversityCount() == 0) {
+    /** Returns the endpoints that the results of {@link #changeMatch} need. */
+    List<Endpoint> getLans() {
+        return lans;
+    }
+
+    /** No other flow has the source and the destination of {@code flow}, so its match may widen. */
+    FlowSpec changeMatch(FlowSpec flow, Endpoint source) {
+        if (random.nextDouble() >= share * (1 - PROTECTED_FRACTION)) {
+            return flow;
+        }
+        changedIds.add(flow.getId());
+        FlowSpec.Builder changed = flow.toBuilder();
+        switch (random.nextInt(6)) {
+            case 0, 1 ->
+                changed.clearProtocol()
+                        .clearPort()
+                        .getEthernetBuilder()
+                        .setDestinationMac(0x010c_cd01_0000L + changedIds.size())
+                        .setEtherType(0x88b8)
+                        .setVlanId(10)
+                        .setPcp(4);
+            case 2 -> changed.setProtocol(IpProtocol.UDP).setGroupIp(239 << 24 | changedIds.size());
+            case 3 -> changed.setAllowFragments(true);
+            case 4 ->
+                changed.setSource(addLan(source, 0)).setProtocol(IpProtocol.ANY).clearPort();
+            default -> changed.setSource(addLan(source, 10));
+        }
+        return changed.build();
+    }
+
+    private String addLan(Endpoint neighbour, int vlanId) {
+        int address = FIRST_LAN_ADDRESS + (lans.size() << (Integer.SIZE - LAN_PREFIX_LENGTH));
+        List<LanHost> hosts = IntStream.range(address + 2, address + 2 + LAN_HOST_COUNT)
+                .mapToObj(ip -> LanHost.newBuilder()
+                        .setIp(ip)
+                        .setMac(0x0200L << 32 | ip)
+                        .build())
+                .toList();
+        Lan lan = new Lan(List.of(Prefixes.create(address, LAN_PREFIX_LENGTH)), address + 1, hosts, 0, vlanId);
+        String id = "lan-" + (lans.size() + 1);
+        lans.add(new Endpoint(id, neighbour.switchId(), 0, Network.UNASSIGNED, Network.UNASSIGNED, lan));
+        return id;
+    }
+
+    FlowSpec addProtection(FlowSpec flow) {
+        deferredCount += random.nextDouble() < share * PROTECTED_FRACTION ? 1 : 0;
+        if (deferredCount == 0 || flow.getDiversityCount() == 0 || changedIds.contains(flow.getId())) {
             return flow;
         }
         deferredCount--;

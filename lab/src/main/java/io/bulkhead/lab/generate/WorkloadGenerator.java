@@ -1,14 +1,18 @@
 package io.bulkhead.lab.generate;
 
+import com.google.common.collect.Maps;
 import io.bulkhead.lab.flat.FlatNetwork;
 import io.bulkhead.lab.workload.Change;
 import io.bulkhead.lab.workload.Workload;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -53,18 +57,24 @@ public final class WorkloadGenerator {
         ChangeGenerator changeGenerator = new ChangeGenerator(traffic.changesPerMinute(), random);
         FlowGenerator flowGenerator =
                 new FlowGenerator(new Areas(new FlatNetwork(topology), areaCount), traffic.skew(), random);
-        List<FlowSpec> drawnFlows = Stream.generate(flowGenerator::drawFlow)
+        List<FlowSpec> plainFlows = Stream.generate(flowGenerator::drawFlow)
                 .limit((long) traffic.flowCount() + changeGenerator.getCreationCount())
                 .toList();
-        FlatNetwork bare = new FlatNetwork(
-                new Network(topology.domains(), topology.switches(), topology.links(), flowGenerator.getEndpoints()));
+        FeatureGenerator features = new FeatureGenerator(traffic.featureShare(), seed);
+        Map<String, Endpoint> hosts = Maps.uniqueIndex(flowGenerator.getEndpoints(), Endpoint::id);
+        List<FlowSpec> drawnFlows = plainFlows.stream()
+                .map(flow -> features.changeMatch(flow, Objects.requireNonNull(hosts.get(flow.getSource()))))
+                .toList();
+        List<Endpoint> endpoints = Stream.concat(hosts.values().stream(), features.getLans().stream())
+                .toList();
+        FlatNetwork bare =
+                new FlatNetwork(new Network(topology.domains(), topology.switches(), topology.links(), endpoints));
 
         List<BitSet> longHauls = selectLongHauls(new Areas(bare, areaCount), Placement.fitFlows(bare, drawnFlows));
         BitSet longHaul = longHauls.get(0);
         FlatNetwork network = new FlatNetwork(addLongHauls(bare.getNetwork(), longHauls));
-        FeatureGenerator features = new FeatureGenerator(traffic.featureShare(), seed);
         List<Placement> placements = Placement.fitFlows(network, drawnFlows).stream()
-                .map(placement -> new Placement(features.addFeatures(placement.flow()), placement.paths()))
+                .map(placement -> new Placement(features.addProtection(placement.flow()), placement.paths()))
                 .toList();
         Network sized = assignCapacities(network, placements, longHauls);
 

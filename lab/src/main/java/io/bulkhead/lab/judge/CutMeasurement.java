@@ -7,6 +7,7 @@ import io.bulkhead.lab.evidence.StateRecord;
 import io.bulkhead.lab.workload.Action;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.match.PacketMatches;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -123,7 +124,7 @@ final class CutMeasurement {
                 && (reverse == null
                         || !spec.getBidirectional()
                         || compliance
-                                .findDefect(FlowHistory.reverseFlow(spec), reverse.getTableAt(timeUs), timeUs)
+                                .findDefect(PacketMatches.reverseSpec(spec), reverse.getTableAt(timeUs), timeUs)
                                 .isEmpty());
     }
 

@@ -11,6 +11,7 @@ import io.bulkhead.lab.evidence.StateRecord;
 import io.bulkhead.lab.flat.FlatNetwork;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.match.PacketMatches;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -231,7 +232,7 @@ final class FlowHistory {
         for (int i = 0; i < requests.size() && requests.get(i).sentUs() <= timeUs + CLOCK_SLACK_US; i++) {
             FlowSpec flow = requests.get(i).flow();
             FlowSpec previous = i == 0 ? null : requests.get(i - 1).flow();
-            boolean withdraws = flow == null || (previous != null && !hasSameMatch(flow, previous));
+            boolean withdraws = flow == null || (previous != null && !PacketMatches.haveSameMatch(flow, previous));
             if (withdraws && timeUs <= findInstallationUs(requests.get(i)) + CLOCK_SLACK_US) {
                 return true;
             }
@@ -263,14 +264,6 @@ final class FlowHistory {
         return TracedPath.trace(network, path, getPossibleFlows(-NEVER, timeUs));
     }
 
-    private static boolean hasSameMatch(FlowSpec a, FlowSpec b) {
-        return a.getSource().equals(b.getSource())
-                && a.getDestination().equals(b.getDestination())
-                && a.getProtocol() == b.getProtocol()
-                && a.getPort() == b.getPort()
-                && a.getBidirectional() == b.getBidirectional();
-    }
-
     private static boolean isBidirectional(@Nullable RequestRecord request) {
         return request != null && request.flow() != null && request.flow().getBidirectional();
     }
@@ -278,15 +271,8 @@ final class FlowHistory {
     /** For the replies, a one-way put is a delete. */
     private static RequestRecord reverseRequest(RequestRecord request) {
         FlowSpec flow = request.flow();
-        FlowSpec reversed = flow == null || !flow.getBidirectional() ? null : reverseFlow(flow);
+        FlowSpec reversed = flow == null || !flow.getBidirectional() ? null : PacketMatches.reverseSpec(flow);
         return new RequestRecord(request.flowId(), reversed, request.sentUs(), request.ackedUs(), request.revision());
-    }
-
-    static FlowSpec reverseFlow(FlowSpec flow) {
-        return flow.toBuilder()
-                .setSource(flow.getDestination())
-                .setDestination(flow.getSource())
-                .build();
     }
 
     private StateRecord reverseState(StateRecord state) {

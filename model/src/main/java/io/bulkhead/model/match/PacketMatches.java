@@ -78,18 +78,29 @@ public final class PacketMatches {
         return reverse.build();
     }
 
+    /** Returns the fields of {@code spec} that select the packets of one direction, without its endpoints. */
+    public static FlowSpec extractMatch(FlowSpec spec) {
+        FlowSpec.Builder match = FlowSpec.newBuilder()
+                .setProtocolValue(spec.getProtocolValue())
+                .setProtocolNumber(spec.getProtocolNumber())
+                .setPort(spec.getPort())
+                .setAllowFragments(spec.getAllowFragments() && spec.getPort() != 0)
+                .setGroupIp(spec.getGroupIp());
+        if (spec.hasSourcePrefix()) {
+            match.setSourcePrefix(spec.getSourcePrefix());
+        }
+        if (spec.hasDestinationPrefix()) {
+            match.setDestinationPrefix(spec.getDestinationPrefix());
+        }
+        return (spec.hasEthernet() ? match.setEthernet(spec.getEthernet()) : match).build();
+    }
+
     /** Returns whether the two requests have the same endpoints, and select the same packets in the same words. */
     public static boolean haveSameMatch(FlowSpec first, FlowSpec second) {
         return first.getSource().equals(second.getSource())
                 && first.getDestination().equals(second.getDestination())
-                && IpProtocols.getNumber(first) == IpProtocols.getNumber(second)
-                && first.getPort() == second.getPort()
                 && first.getBidirectional() == second.getBidirectional()
-                && first.getSourcePrefix().equals(second.getSourcePrefix())
-                && first.getDestinationPrefix().equals(second.getDestinationPrefix())
-                && (first.getPort() == 0 || first.getAllowFragments() == second.getAllowFragments())
-                && first.getGroupIp() == second.getGroupIp()
-                && first.getEthernet().equals(second.getEthernet());
+                && extractMatch(first).equals(extractMatch(second));
     }
 
     /** Returns whether the flow's packets do not name its destination: they are an Ethernet stream or IP multicast. */

@@ -3,7 +3,7 @@ package io.bulkhead.simulator.network;
 import static io.bulkhead.simulator.runtime.Scheduler.MICROSECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
-import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.match.SampleFrame;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
@@ -14,10 +14,11 @@ import io.bulkhead.softswitch.core.Port;
 import io.bulkhead.softswitch.core.SwitchOutput;
 import io.bulkhead.softswitch.pipeline.DropReason;
 import io.bulkhead.softswitch.pipeline.Frame;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -33,14 +34,12 @@ public final class Fabric {
         void onTableChange(SwitchNode node);
     }
 
-    private static final int CLIENT_PORT = 30_000;
-    private static final int FRAME_LENGTH = 64;
-
     private final Scheduler scheduler;
     private final Network network;
     private final List<SwitchNode> switches = new ArrayList<>();
     private final List<Wire> wires = new ArrayList<>();
     private final List<Listener> listeners = new ArrayList<>();
+    private final Map<FlowKey, SampleFrame> samples = new HashMap<>();
     private final boolean[] cutLinks;
     private final long[] lastCutNs;
     private final long[] extraLatenciesNs;
@@ -65,8 +64,9 @@ public final class Fabric {
         }
         for (Endpoint endpoint : network.endpoints()) {
             SwitchNode node = getSwitch(endpoint.switchId());
-            node.core.addPort(endpoint.port(), 0);
-            node.endpoints.put(endpoint.port(), endpoint);
+            if (node.accessPorts.add(endpoint.port())) {
+                node.core.addPort(endpoint.port(), 0);
+            }
         }
         cutLinks = new boolean[network.links().size()];
         lastCutNs = new long[cutLinks.length];
@@ -239,9 +239,8 @@ public final class Fabric {
     /** Follows the flow's active or standby entry through the tables. Returns null if there is no such entry. */
     public @Nullable Walk walkTables(FlowKey flow, boolean followsStandby) {
         Endpoint source = network.getEndpoint(flow.source());
-        Endpoint destination = network.getEndpoint(flow.destination());
-        Frame frame = createFrame(flow, source, destination);
-        return TableWalker.walk(getSwitch(source.switchId()), source, destination, frame, followsStandby);
+        Receiver receiver = getReceiver(flow);
+        return TableWalker.walk(getSwitch(source.switchId()), source, receiver, receiver.createFrame(), followsStandby);
     }
 
     /** Sends a real packet. {@code listener} gets the links that each copy entered, and its outcome. */
@@ -251,26 +250,23 @@ public final class Fabric {
 
     public void sendPacket(FlowKey flow, Packet.Listener listener) {
         Endpoint source = network.getEndpoint(flow.source());
-        Endpoint destination = network.getEndpoint(flow.destination());
-        Frame frame = createFrame(flow, source, destination);
-        receiveFrame(getSwitch(source.switchId()), source.port(), frame, new Packet(destination, 0, listener));
+        Receiver receiver = getReceiver(flow);
+        receiveFrame(
+                getSwitch(source.switchId()), source.port(), receiver.createFrame(), new Packet(receiver, 0, listener));
     }
 
-    private static Frame createFrame(FlowKey flow, Endpoint source, Endpoint destination) {
-        ByteBuffer bytes = ByteBuffer.allocate(FRAME_LENGTH);
-        bytes.position(Frame.ETHERNET_HEADER_LENGTH - Short.BYTES).putShort((short) Frame.ETH_TYPE_IPV4);
-        // Version and header length, total length, no fragmentation, TTL, protocol, checksum.
-        bytes.putShort((short) 0x4500)
-                .putShort((short) (FRAME_LENGTH - Frame.ETHERNET_HEADER_LENGTH))
-                .putInt(0)
-                .put((byte) 64)
-                .put((byte) (flow.protocol() == IpProtocol.UDP ? 17 : 6))
-                .putShort((short) 0);
-        bytes.putInt(source.ip())
-                .putInt(destination.ip())
-                .putShort((short) (flow.isReply() ? flow.port() : CLIENT_PORT))
-                .putShort((short) (flow.isReply() ? CLIENT_PORT : flow.port()));
-        return new Frame(bytes.array());
+    private SampleFrame getSample(FlowKey flow) {
+        return samples.computeIfAbsent(
+                flow,
+                unused -> new SampleFrame(
+                        flow.match(),
+                        flow.isReply(),
+                        network.getEndpoint(flow.source()),
+                        network.getEndpoint(flow.destination())));
+    }
+
+    private Receiver getReceiver(FlowKey flow) {
+        return new Receiver(network.getEndpoint(flow.destination()), getSample(flow));
     }
 
     private void receiveFrame(SwitchNode node, int port, Frame frame, @Nullable Packet packet) {
@@ -327,7 +323,7 @@ public final class Fabric {
             Packet packet = currentPacket == null ? null : currentPacket.getCopy(frame);
             if (wire == null) {
                 if (packet != null) {
-                    boolean isDelivered = packet.destination.equals(node.endpoints.get(port.getNumber()));
+                    boolean isDelivered = packet.destination.accepts(node, port.getNumber(), frame);
                     packet.finish(isDelivered ? Packet.DELIVERED : "MISDELIVERED");
                 }
             } else if (frame.getEthType() == Frame.ETH_TYPE_MPLS

@@ -1,6 +1,5 @@
 package io.bulkhead.simulator.network;
 
-import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.softswitch.pipeline.Frame;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,12 +14,12 @@ public final class Packet {
         void onOutcome(long version, List<Wire> wires, String outcome);
     }
 
-    final Endpoint destination;
+    final Receiver destination;
     final List<Wire> wires = new ArrayList<>();
     private final long version;
     private final Listener listener;
 
-    Packet(Endpoint destination, long version, Listener listener) {
+    Packet(Receiver destination, long version, Listener listener) {
         this.destination = destination;
         this.version = version;
         this.listener = listener;

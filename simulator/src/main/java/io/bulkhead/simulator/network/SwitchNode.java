@@ -1,7 +1,6 @@
 package io.bulkhead.simulator.network;
 
 import io.bulkhead.adversary.Behavior;
-import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Host;
@@ -16,6 +15,8 @@ import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ public final class SwitchNode {
     final Int2ObjectMap<Wire> wires = new Int2ObjectLinkedOpenHashMap<>();
 
     /** By port. */
-    final Int2ObjectMap<Endpoint> endpoints = new Int2ObjectLinkedOpenHashMap<>();
+    final IntSet accessPorts = new IntOpenHashSet();
 
     boolean isDown;
     /** Until then it forwards nothing and answers nothing, and keeps what arrives. */
@@ -56,6 +57,10 @@ public final class SwitchNode {
         SwitchLimits limits = new SwitchLimits(
                 none.maxEntryCount(), none.maxMeterCount(), none.maxChangesPerSecond(), conditions.counterAgeMs());
         core = new OpenFlowSwitch(element.datapathId(), limits, outputFactory.apply(this));
+    }
+
+    String getId() {
+        return element.id();
     }
 
     public String getDomain() {

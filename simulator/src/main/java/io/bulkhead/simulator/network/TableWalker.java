@@ -31,7 +31,7 @@ final class TableWalker implements Pipeline.Context {
 
     /** Returns null if the ingress switch has no such path. A second copy counts as the standby. */
     static @Nullable Walk walk(
-            SwitchNode ingress, Endpoint source, Endpoint destination, Frame frame, boolean standby) {
+            SwitchNode ingress, Endpoint source, Receiver destination, Frame frame, boolean standby) {
         TableWalker walker = new TableWalker(false);
         Copy first = walker.forwardFrame(ingress, source.port(), standby ? frame.copy() : frame);
         if (standby && walker.copies.size() > 1) {
@@ -44,7 +44,7 @@ final class TableWalker implements Pipeline.Context {
         return walker.cookie == 0 ? null : walker.followCopy(ingress, destination, first, false);
     }
 
-    private Walk followCopy(SwitchNode ingress, Endpoint destination, @Nullable Copy first, boolean isDuplicate) {
+    private Walk followCopy(SwitchNode ingress, Receiver destination, @Nullable Copy first, boolean isDuplicate) {
         long version = first == null || first.frame.getTunnelId() == 0 ? cookie : first.frame.getTunnelId();
         List<Wire> wires = new ArrayList<>();
         SwitchNode node = ingress;
@@ -52,8 +52,7 @@ final class TableWalker implements Pipeline.Context {
         while (output != null) {
             Wire wire = node.wires.get(output.port);
             if (wire == null) {
-                boolean isDelivered = destination.equals(node.endpoints.get(output.port))
-                        && output.frame.getEthType() == Frame.ETH_TYPE_IPV4;
+                boolean isDelivered = destination.accepts(node, output.port, output.frame);
                 return new Walk(version, isDuplicate, ingress, wires, isDelivered, loadedWireCount, isThrottled);
             }
             boolean isLoop = wires.contains(wire);
@@ -75,8 +74,8 @@ final class TableWalker implements Pipeline.Context {
     @Override
     public @Nullable FlowEntry findEntry(FlowTable table, long[] key) {
         FlowEntry entry = table.findBest(key, null);
-        // Only ingress entries have a cookie.
-        if (entry != null && entry.getCookie() != 0) {
+        // Only ingress entries have a positive cookie.
+        if (entry != null && entry.getCookie() > 0) {
             entry = followsStandby ? table.findBest(key, entry) : entry;
             cookie = entry == null ? 0 : entry.getCookie();
         }

@@ -61,8 +61,9 @@ public final class Fabric {
         for (int index = 0; index < accessPorts.length; index++) {
             SwitchNode node = nodes[wiring.getSwitchOfEndpoint(index)];
             if (node != null) {
-                accessPorts[index] =
-                        node.addAccessPort(network.endpoints().get(index).port(), index);
+                accessPorts[index] = wiring.getPortOwner(index) == index
+                        ? node.addAccessPort(network.endpoints().get(index).port(), index)
+                        : accessPorts[wiring.getPortOwner(index)];
             }
         }
         schedule(nowNs, this::runHelloRound);

@@ -4,7 +4,9 @@ import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Network;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,6 +21,7 @@ public final class Wiring {
     private final int[] switchByLinkEnd;
     private final int[] portByLinkEnd;
     private final int[] switchByEndpoint;
+    private final int[] portOwnerByEndpoint;
     private final int[] domainBySwitch;
     private final List<IntArrayList> linkEndsBySwitch;
 
@@ -34,6 +37,14 @@ public final class Wiring {
         switchByEndpoint = network.endpoints().stream()
                 .map(Endpoint::switchId)
                 .mapToInt(network::getSwitchIndex)
+                .toArray();
+        Map<List<Integer>, Integer> ownersByPort = new HashMap<>();
+        portOwnerByEndpoint = IntStream.range(0, switchByEndpoint.length)
+                .map(index -> ownersByPort.computeIfAbsent(
+                        List.of(
+                                switchByEndpoint[index],
+                                network.endpoints().get(index).port()),
+                        unused -> index))
                 .toArray();
         domainBySwitch = network.switches().stream()
                 .mapToInt(element -> network.getDomainIndex(element.domain()))
@@ -82,6 +93,11 @@ public final class Wiring {
 
     public int getSwitchOfEndpoint(int endpointIndex) {
         return switchByEndpoint[endpointIndex];
+    }
+
+    /** Returns the first of the endpoints that are on the port of {@code endpointIndex}. It stands for that port. */
+    public int getPortOwner(int endpointIndex) {
+        return portOwnerByEndpoint[endpointIndex];
     }
 
     public int getDomainOfSwitch(int switchIndex) {

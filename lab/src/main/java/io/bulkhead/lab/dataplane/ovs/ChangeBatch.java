@@ -28,7 +28,7 @@ final class ChangeBatch {
     void addChange(int switchIndex, OFFlowMod message) {
         Change change = new Change(switchIndex, message);
         EntryKey key = new EntryKey(switchIndex, message.getTableId(), message.getPriority(), message.getMatch());
-        if (message.getCookie().getValue() != 0) {
+        if (message.getCookie().getValue() > 0) {
             ingressChanges.add(change);
         } else if (message instanceof OFFlowAdd) {
             deletions.remove(key);

@@ -2,16 +2,13 @@ package io.bulkhead.lab.dataplane.ovs;
 
 import io.bulkhead.lab.dataplane.LabClock;
 import io.bulkhead.lab.dataplane.ovs.PacketSocket.CapturedFrame;
-import io.bulkhead.model.network.Endpoint;
-import io.bulkhead.model.network.Network;
+import io.bulkhead.lab.dataplane.replay.FlowHeaders;
 import io.bulkhead.softswitch.link.Wiring;
-import io.bulkhead.softswitch.pipeline.Frame;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -24,10 +21,9 @@ final class DomainCapture implements AutoCloseable {
 
     record LinkEntry(int switchIndex, int linkEnd) implements Transmission {}
 
-    /** {@code isAcceptable} tells whether the frame was plain IPv4 with the endpoint's MAC address. */
-    record Delivery(int switchIndex, int endpointIndex, boolean isAcceptable) implements Transmission {}
+    /** {@code endpointIndex} is the port's owner, and {@code frameHash} a result of {@link FlowHeaders#hashFrame}. */
+    record Delivery(int switchIndex, int endpointIndex, int frameHash) implements Transmission {}
 
-    private final Network network;
     private final PacketSocket socket;
     private final Int2ObjectMap<Transmission> transmissionsByInterface = new Int2ObjectOpenHashMap<>();
 
@@ -40,17 +36,16 @@ final class DomainCapture implements AutoCloseable {
 
     DomainCapture(OvsTopology topology, int domainIndex) throws IOException {
         Wiring wiring = topology.getWiring();
-        network = wiring.getNetwork();
         NetworkNamespace namespace = topology.getDomainNamespace(domainIndex);
         for (int linkEnd : topology.listLinkEnds(domainIndex)) {
             transmissionsByInterface.put(
                     namespace.getInterfaceIndex(OvsTopology.getLinkInterface(linkEnd)),
                     new LinkEntry(wiring.getSwitchOfLinkEnd(linkEnd), linkEnd));
         }
-        for (int endpoint : topology.listEndpoints(domainIndex)) {
+        for (int endpoint : topology.listPortOwners(domainIndex)) {
             transmissionsByInterface.put(
                     namespace.getInterfaceIndex(OvsTopology.getAccessInterface(endpoint)),
-                    new Delivery(wiring.getSwitchOfEndpoint(endpoint), endpoint, true));
+                    new Delivery(wiring.getSwitchOfEndpoint(endpoint), endpoint, 0));
         }
         socket = PacketSocket.openCapture(namespace);
         task = RepeatingTask.start("ovs-capture-" + domainIndex, this::captureFrame);
@@ -89,16 +84,12 @@ final class DomainCapture implements AutoCloseable {
         if (packetNumber == PacketTag.NO_PACKET || transmission == null) {
             return;
         }
-        if (transmission instanceof Delivery delivery
-                && !isAcceptable(frame.bytes(), network.endpoints().get(delivery.endpointIndex()))) {
-            transmission = new Delivery(delivery.switchIndex(), delivery.endpointIndex(), false);
+        if (transmission instanceof Delivery delivery) {
+            transmission = new Delivery(
+                    delivery.switchIndex(), delivery.endpointIndex(), FlowHeaders.hashFrame(frame.bytes()));
         }
         packetNumbers.add(packetNumber);
         transmissions.add(transmission);
         lastPacketNs = LabClock.getTimeNs();
-    }
-
-    private static boolean isAcceptable(ByteBuffer frame, Endpoint endpoint) {
-        return frame.getLong(0) >>> 16 == endpoint.mac() && frame.getShort(12) == Frame.ETH_TYPE_IPV4;
     }
 }

@@ -3,9 +3,11 @@ package io.bulkhead.lab.dataplane.ovs;
 import io.bulkhead.lab.dataplane.FlowRegistry.Traffic;
 import io.bulkhead.lab.dataplane.LabClock;
 import io.bulkhead.lab.dataplane.replay.FlowHeaders;
+import io.bulkhead.model.match.SampleFrame;
 import io.bulkhead.model.network.Network;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Sends each flow's packets from its source host's interface. Thread-safe. */
 final class HostTraffic implements AutoCloseable {
-    record SentPacket(int flowIndex, FlowHeaders headers, long sentNs) {}
+    record SentPacket(int flowIndex, FlowHeaders headers, int deliveredHash, long sentNs) {}
 
     private static final long PERIOD_NS = 1_000_000_000;
     private static final long SAMPLED_PERIOD_NS = 50_000_000;
@@ -32,14 +34,16 @@ final class HostTraffic implements AutoCloseable {
         final int flowIndex;
         final FlowHeaders headers;
         final byte[] frame;
+        final int deliveredHash;
         final long periodNs;
         long dueNs;
         boolean isCancelled;
 
-        Sender(Traffic traffic, FlowHeaders headers, byte[] frame) {
+        Sender(Traffic traffic, FlowHeaders headers, SampleFrame sample) {
             flowIndex = traffic.flowIndex();
             this.headers = headers;
-            this.frame = frame;
+            frame = sample.getSent().clone();
+            deliveredHash = FlowHeaders.hashFrame(ByteBuffer.wrap(sample.getDelivered()));
             periodNs = traffic.isSampled() ? SAMPLED_PERIOD_NS : PERIOD_NS;
             dueNs = LabClock.getTimeNs() + Math.floorMod(HashCommon.mix((long) flowIndex), periodNs);
         }
@@ -75,7 +79,7 @@ final class HostTraffic implements AutoCloseable {
         }
         FlowHeaders headers = traffic.headers();
         if (headers != null) {
-            Sender sender = new Sender(traffic, headers, headers.createFrame(network));
+            Sender sender = new Sender(traffic, headers, headers.createSample(network, false));
             sendersByFlow.put(sender.flowIndex, sender);
             schedule.add(sender);
         }
@@ -100,7 +104,8 @@ final class HostTraffic implements AutoCloseable {
             if (!sender.isCancelled) {
                 Host host = hosts.get(sender.headers.source());
                 PacketTag.writeNumber(sender.frame, sentPackets.size());
-                sentPackets.add(new SentPacket(sender.flowIndex, sender.headers, LabClock.getTimeNs()));
+                sentPackets.add(
+                        new SentPacket(sender.flowIndex, sender.headers, sender.deliveredHash, LabClock.getTimeNs()));
                 host.socket().sendFrame(host.interfaceIndex(), sender.frame);
                 sender.dueNs += sender.periodNs;
                 schedule.add(sender);

@@ -184,8 +184,8 @@ public final class OvsNetwork implements EmulatedNetwork {
     }
 
     /** Returns a command that runs {@code command} on an endpoint's Linux host. */
-    public List<String> wrapHostCommand(String endpointId, String... command) {
-        return topology.getHostNamespace(network.getEndpointIndex(endpointId)).wrapCommand(command);
+    public List<String> wrapHostCommand(String name, String... command) {
+        return topology.getHosts().getNamespace(name).wrapCommand(command);
     }
 
     /** Kills a domain's {@code ovs-vswitchd} and starts it again. Its switches return with empty tables. */

@@ -1,9 +1,6 @@
 package io.bulkhead.lab.dataplane.ovs;
 
-import com.google.common.net.InetAddresses;
-import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Network;
-import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.LinkQueues;
 import io.bulkhead.softswitch.link.Wiring;
 import java.io.IOException;
@@ -13,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.projectfloodlight.openflow.types.MacAddress;
 
 /**
  * The namespaces, veth pairs, daemons and bridges of a network. Interface names are limited to 15 characters, so they
@@ -32,12 +28,13 @@ final class OvsTopology implements AutoCloseable {
     private final Wiring wiring;
     private final Network network;
     private final List<NetworkNamespace> domainNamespaces = new ArrayList<>();
-    private final List<NetworkNamespace> hostNamespaces = new ArrayList<>();
+    private final OvsHosts hosts;
     private final List<OvsInstance> instances = new ArrayList<>();
 
     private OvsTopology(Network network) {
         this.network = network;
         wiring = new Wiring(network);
+        hosts = new OvsHosts(wiring);
     }
 
     /** Builds the network, and returns once BFD is up on every link. The bridges have no controllers yet. */
@@ -47,7 +44,7 @@ final class OvsTopology implements AutoCloseable {
             topology.createNamespaces(directory);
             int domainCount = network.domains().size();
             runInParallel(domainCount, topology::createInterfaces);
-            runInParallel(network.endpoints().size(), topology::configureHost);
+            runInParallel(network.endpoints().size(), topology.hosts::configureEndpoint);
             runInParallel(domainCount, topology::createQueues);
             runInParallel(domainCount, topology::createBridges);
             runInParallel(domainCount, topology::waitUntilLinksAreUp);
@@ -78,8 +75,13 @@ final class OvsTopology implements AutoCloseable {
         return domainNamespaces.get(domainIndex);
     }
 
+    OvsHosts getHosts() {
+        return hosts;
+    }
+
+    /** Returns the namespace with the far end of the endpoint's port. */
     NetworkNamespace getHostNamespace(int endpointIndex) {
-        return hostNamespaces.get(endpointIndex);
+        return hosts.getPortNamespace(endpointIndex);
     }
 
     OvsInstance getInstance(int domainIndex) {
@@ -106,8 +108,10 @@ final class OvsTopology implements AutoCloseable {
                 .toArray();
     }
 
-    int[] listEndpoints(int domainIndex) {
+    /** See {@link Wiring#getPortOwner}. */
+    int[] listPortOwners(int domainIndex) {
         return IntStream.range(0, network.endpoints().size())
+                .filter(endpoint -> wiring.getPortOwner(endpoint) == endpoint)
                 .filter(endpoint -> wiring.getDomainOfSwitch(wiring.getSwitchOfEndpoint(endpoint)) == domainIndex)
                 .toArray();
     }
@@ -144,7 +148,7 @@ final class OvsTopology implements AutoCloseable {
                     "bfd:min_rx=" + BFD_INTERVAL_MS));
         }
         for (int endpoint = 0; endpoint < network.endpoints().size(); endpoint++) {
-            if (wiring.getSwitchOfEndpoint(endpoint) == switchIndex) {
+            if (wiring.getSwitchOfEndpoint(endpoint) == switchIndex && wiring.getPortOwner(endpoint) == endpoint) {
                 addPort(
                         commands,
                         bridge,
@@ -159,7 +163,7 @@ final class OvsTopology implements AutoCloseable {
     public void close() {
         Closer.closeConcurrently(instances, OvsInstance::close);
         domainNamespaces.forEach(NetworkNamespace::close);
-        hostNamespaces.forEach(NetworkNamespace::close);
+        hosts.close();
     }
 
     /** The symbolic links let a user enter a namespace by its domain's or endpoint's ID. */
@@ -173,12 +177,7 @@ final class OvsTopology implements AutoCloseable {
             instances.add(new OvsInstance(domainDirectory, namespace, chooseNiceness()));
             Files.createSymbolicLink(domainDirectory.resolve("netns"), namespace.getPath());
         }
-        Path hostDirectory = Files.createDirectories(directory.resolve("hosts"));
-        for (Endpoint endpoint : network.endpoints()) {
-            NetworkNamespace namespace = NetworkNamespace.create();
-            hostNamespaces.add(namespace);
-            Files.createSymbolicLink(hostDirectory.resolve(endpoint.id()), namespace.getPath());
-        }
+        hosts.createNamespaces(Files.createDirectories(directory.resolve("hosts")));
     }
 
     /**
@@ -206,31 +205,14 @@ final class OvsTopology implements AutoCloseable {
                                 getDomainNamespace(getDomainOfLinkEnd(farEnd)).getPath()));
             }
         }
-        for (int endpoint : listEndpoints(domainIndex)) {
-            commands.add("link add name %s up type veth peer name %s address %s netns %s"
+        for (int endpoint : listPortOwners(domainIndex)) {
+            commands.add("link add name %s up type veth peer name %s netns %s"
                     .formatted(
                             getAccessInterface(endpoint),
                             HOST_INTERFACE,
-                            MacAddress.of(network.endpoints().get(endpoint).mac()),
                             getHostNamespace(endpoint).getPath()));
         }
         runIp(getDomainNamespace(domainIndex), commands);
-    }
-
-    private void configureHost(int endpointIndex) throws IOException {
-        NetworkNamespace namespace = getHostNamespace(endpointIndex);
-        String address = InetAddresses.fromInteger(
-                        network.endpoints().get(endpointIndex).ip())
-                .getHostAddress();
-        runIp(
-                namespace,
-                List.of(
-                        "link set lo up",
-                        "link set " + HOST_INTERFACE + " up",
-                        "address add " + address + "/32 dev " + HOST_INTERFACE,
-                        "route add default via " + Frames.GATEWAY_IP + " dev " + HOST_INTERFACE + " onlink"));
-        // The userspace datapath neither completes checksums nor segments packets.
-        Command.run(namespace.wrapCommand("ethtool", "--offload", HOST_INTERFACE, "tx", "off"));
     }
 
     private void createQueues(int domainIndex) throws IOException {
@@ -276,7 +258,7 @@ final class OvsTopology implements AutoCloseable {
         commands.add(List.of("set", "Interface", name, "ofport_request=" + port));
     }
 
-    private static void runIp(NetworkNamespace namespace, List<String> commands) throws IOException {
+    static void runIp(NetworkNamespace namespace, List<String> commands) throws IOException {
         Command.run(namespace.wrapCommand("ip", "-batch", "-"), commands);
     }
 

@@ -145,7 +145,8 @@ final class PacketEvidence {
         moveFirst(
                 transmissions,
                 candidate -> candidate instanceof Delivery delivery
-                        && delivery.endpointIndex() == packet.headers().destination(),
+                        && delivery.endpointIndex()
+                                == wiring.getPortOwner(packet.headers().destination()),
                 taken);
         return taken;
     }
@@ -175,8 +176,9 @@ final class PacketEvidence {
             next = takeTransmission(transmissions, wiring.getSwitchOfLinkEnd(Wiring.getOppositeEnd(entry.linkEnd())));
         }
         if (next instanceof Delivery delivery) {
-            boolean isDelivered = delivery.isAcceptable()
-                    && delivery.endpointIndex() == packet.headers().destination();
+            boolean isDelivered = delivery.frameHash() == packet.deliveredHash()
+                    && delivery.endpointIndex()
+                            == wiring.getPortOwner(packet.headers().destination());
             PathRecord tables = findTables(
                     history, sentUs, record -> getActiveLinks(record).equals(links) && record.active() != null);
             return new Fate(getPathId(tables), links, isDelivered ? Outcome.DELIVERED : Outcome.MISDELIVERED);

@@ -1,6 +1,6 @@
 package io.bulkhead.lab.dataplane.ovs;
 
-import io.bulkhead.softswitch.pipeline.Frame;
+import io.bulkhead.lab.dataplane.replay.FlowHeaders;
 import java.nio.ByteBuffer;
 
 /** Numbers the lab's packets in their last six bytes, which are payload and which labels do not move. */
@@ -8,7 +8,8 @@ final class PacketTag {
     static final int NO_PACKET = -1;
 
     private static final short MARKER = (short) 0xb41d;
-    private static final int LENGTH = Short.BYTES + Integer.BYTES;
+    private static final int LENGTH = FlowHeaders.TRAILER_LENGTH;
+    private static final int NEIGHBOUR_ETHER_TYPE = 0x88b5;
     private static final int ETHER_TYPE_OFFSET = 12;
 
     private PacketTag() {}
@@ -20,8 +21,7 @@ final class PacketTag {
     static int readNumber(ByteBuffer frame) {
         int offset = frame.limit() - LENGTH;
         int etherType = Short.toUnsignedInt(frame.getShort(ETHER_TYPE_OFFSET));
-        boolean isTagged = (etherType == Frame.ETH_TYPE_IPV4 || etherType == Frame.ETH_TYPE_MPLS)
-                && frame.getShort(offset) == MARKER;
+        boolean isTagged = etherType != NEIGHBOUR_ETHER_TYPE && frame.getShort(offset) == MARKER;
         return isTagged ? frame.getInt(offset + Short.BYTES) : NO_PACKET;
     }
 }

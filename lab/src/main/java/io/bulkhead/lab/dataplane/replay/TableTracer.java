@@ -1,6 +1,6 @@
 package io.bulkhead.lab.dataplane.replay;
 
-import io.bulkhead.model.network.Endpoint;
+import io.bulkhead.model.match.SampleFrame;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.softswitch.link.Wiring;
 import io.bulkhead.softswitch.pipeline.DropReason;
@@ -13,6 +13,7 @@ import io.bulkhead.softswitch.pipeline.Meter;
 import io.bulkhead.softswitch.pipeline.Pipeline;
 import io.bulkhead.softswitch.pipeline.SwitchTables;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,8 +66,9 @@ final class TableTracer implements Pipeline.Context {
         ignoredEntry = ignored;
         stampingEntry = null;
         switchIndex = wiring.getSwitchOfEndpoint(headers.source());
+        SampleFrame sample = headers.createSample(network, flow.isReverse());
         forwardFrame(
-                new Frame(flow.isReverse() ? headers.createReplyFrame(network) : headers.createFrame(network)),
+                new Frame(sample.getSent()),
                 network.endpoints().get(headers.source()).port());
         FlowEntry ingressEntry = stampingEntry;
         boolean hasDuplicate = copies.size() > 1;
@@ -80,7 +82,8 @@ final class TableTracer implements Pipeline.Context {
         while (copy != null && linkIds.size() < MAX_LINK_COUNT) {
             int linkEnd = wiring.findLinkEnd(switchIndex, copy.port);
             if (linkEnd == Wiring.NO_LINK_END) {
-                isComplete = isDelivered(copy.frame, copy.port, headers.destination());
+                isComplete = isAtEndpoint(copy.port, headers.destination())
+                        && Arrays.equals(copy.frame.toByteArray(), sample.getDelivered());
                 break;
             }
             linkIds.add(network.links().get(Wiring.getLinkIndex(linkEnd)).id());
@@ -102,17 +105,16 @@ final class TableTracer implements Pipeline.Context {
         return index < copies.size() ? copies.get(index) : null;
     }
 
-    private boolean isDelivered(Frame frame, int outPort, int endpointIndex) {
-        Endpoint destination = network.endpoints().get(endpointIndex);
+    private boolean isAtEndpoint(int outPort, int endpointIndex) {
         return switchIndex == wiring.getSwitchOfEndpoint(endpointIndex)
-                && outPort == destination.port()
-                && FlowHeaders.isAddressedTo(frame, destination);
+                && outPort == network.endpoints().get(endpointIndex).port();
     }
 
     @Override
     public @Nullable FlowEntry findEntry(FlowTable table, long[] key) {
         FlowEntry entry = histories.get(switchIndex).findEntry(table.getId(), key, ignoredEntry, interval);
-        if (entry != null && entry.getCookie() != 0) {
+        // A negative cookie is no version.
+        if (entry != null && entry.getCookie() > 0) {
             stampingEntry = entry;
         }
         return entry;
