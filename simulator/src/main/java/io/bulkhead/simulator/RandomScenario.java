@@ -103,9 +103,6 @@ public final class RandomScenario {
             }
             int scale = isFull && scheduler.drawChance(STORM_PROBABILITY) ? STORM_SCALE : 1;
             Network network = RandomNetwork.generate(scheduler, options.tierCount(), scale);
-            if (options.profile() == Profile.SUBSTATION) {
-                network = RandomStations.addStations(scheduler, network);
-            }
             Map<String, String> regionIds = RandomNetwork.drawRegions(scheduler, network, options.tierCount());
             regionIds.forEach((id, regionId) -> scheduler.trace(() -> id + " is in " + regionId));
             network.links().forEach(link -> scheduler.trace(link::toString));

@@ -86,6 +86,7 @@ public final class DomainController implements Controller {
         context.linkVerifier.findingLog.restore(store);
         context.forwardingVerifier.restore(store);
         context.legs.restore(store);
+        context.streams.restore(store);
         hops.restore(store);
         flows.restore(store);
         flows.drops.restore(store, dataPlane, context.generations);
@@ -233,6 +234,7 @@ public final class DomainController implements Controller {
             cleanedAtNs = nowNs;
             context.pipeline.runDeferredActions();
             context.legs.removeDrainedLegs(nowNs);
+            context.streams.removeDrainedRules(nowNs);
             context.routes.removeExpiredFailures(nowNs);
             context.interior.network.logPortReports(nowNs);
             context.pipeline.markAwaited();

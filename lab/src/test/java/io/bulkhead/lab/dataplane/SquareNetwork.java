@@ -9,13 +9,17 @@ import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
+import io.bulkhead.openflow.pipeline.Frames;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.projectfloodlight.openflow.protocol.OFFlowAdd;
 import org.projectfloodlight.openflow.protocol.OFMessage;
+import org.projectfloodlight.openflow.protocol.action.OFAction;
 import org.projectfloodlight.openflow.protocol.match.Match;
 import org.projectfloodlight.openflow.protocol.match.MatchField;
 import org.projectfloodlight.openflow.types.EthType;
+import org.projectfloodlight.openflow.types.MacAddress;
 import org.projectfloodlight.openflow.types.OFBufferId;
 import org.projectfloodlight.openflow.types.OFPort;
 import org.projectfloodlight.openflow.types.TransportPort;
@@ -47,12 +51,20 @@ final class SquareNetwork {
 
     /** Returns an entry for the flows to UDP {@code port}; {@code target} is a link or an endpoint of the switch. */
     static OFFlowAdd createEntry(String switchId, int port, int priority, long cookie, String target) {
+        List<OFAction> actions = new ArrayList<>();
+        if (target.length() == 1) {
+            actions.add(FACTORY.actions().setField(FACTORY.oxms().ethSrc(Frames.GATEWAY_MAC)));
+            actions.add(FACTORY.actions()
+                    .setField(FACTORY.oxms()
+                            .ethDst(MacAddress.of(NETWORK.getEndpoint(target).mac()))));
+        }
+        actions.add(FACTORY.actions().output(OFPort.of(findPort(switchId, target)), 0));
         return FACTORY.buildFlowAdd()
                 .setMatch(matchUdpPort(port))
                 .setPriority(priority)
                 .setCookie(U64.of(cookie))
                 .setBufferId(OFBufferId.NO_BUFFER)
-                .setActions(List.of(FACTORY.actions().output(OFPort.of(findPort(switchId, target)), 0)))
+                .setActions(actions)
                 .build();
     }
 

@@ -7,6 +7,8 @@ import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.model.match.PrefixMap;
+import io.bulkhead.model.match.Prefixes;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.routing.CapacityLedger;
@@ -40,7 +42,7 @@ public final class Interior {
 
     private final Int2IntMap boundarySwitchPorts = new Int2IntOpenHashMap();
     private final Int2ObjectMap<AccessPort> endpointsByNumber = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectMap<AccessPort> endpointsByIp = new Int2ObjectOpenHashMap<>();
+    private final PrefixMap<AccessPort> endpointsByIp = new PrefixMap<>();
     private final Map<String, AccessPort> endpoints = new HashMap<>();
 
     /** As {@link #router}, without the {@link #impairedLinks}. It is current only while there are any. */
@@ -78,7 +80,7 @@ public final class Interior {
         }
         for (AccessPort endpoint : inventory.getEndpointsList()) {
             endpointsByNumber.put(endpoint.getNumber(), endpoint);
-            endpointsByIp.put(endpoint.getIp(), endpoint);
+            Prefixes.listPrefixes(endpoint).forEach(prefix -> endpointsByIp.putPrefix(prefix, endpoint));
             endpoints.put(endpoint.getId(), endpoint);
         }
     }
@@ -96,7 +98,7 @@ public final class Interior {
     }
 
     public @Nullable AccessPort findEndpointByIp(int ip) {
-        return endpointsByIp.get(ip);
+        return endpointsByIp.findOwner(ip);
     }
 
     /** Returns the switch port by which {@code leg} leaves its switch at {@code index}. */

@@ -145,7 +145,6 @@ public final class HopTable {
     }
 
     public void restore(StoreContents store) {
-        streams.restore(store);
         for (StoredHop stored : StoreTables.readTable(store, DOMAIN_TABLE_HOPS, StoredHop.parser())) {
             InstalledLeg leg = legs.acquire(legs.getRestoredLeg(stored.getHop().getLegId()));
             InstalledHop installed = addHop(stored.getHop(), leg);

@@ -78,6 +78,21 @@ public record EntryMatch(
                         .build();
     }
 
+    /** Of two overlapping matches, returns whether one takes over the other's entry, shares it, or has its own priority. */
+    boolean canCoexist(EntryMatch other) {
+        if (packets == null || other.packets == null) {
+            return packets == null && other.packets == null;
+        }
+        return equals(other)
+                || (source.equals(other.source)
+                        && packets.getReceiver() != 0
+                        && other.packets.getReceiver() != 0
+                        && packets.toBuilder()
+                                .setReceiver(other.packets.getReceiver())
+                                .build()
+                                .equals(other.packets));
+    }
+
     /** A message's own hash code differs between replicas. */
     @Override
     public int hashCode() {

@@ -8,6 +8,10 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.model.match.MatchIndex;
+import io.bulkhead.model.match.MatchRules;
+import io.bulkhead.model.match.Selector;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.Orphan;
@@ -38,6 +42,9 @@ public final class Orphans {
 
         /** The keys of the entries with paths. */
         final Map<EntryMatch, Long> keysByMatch = new HashMap<>();
+
+        /** Those of {@link #keysByMatch}, and the ones that have left it since the survey. */
+        final MatchIndex<EntryMatch> matches = new MatchIndex<>();
 
         final Multimap<Integer, Long> keysByLabel = ArrayListMultimap.create();
 
@@ -75,7 +82,9 @@ public final class Orphans {
             long key = entry.getRequest().getFlowKey();
             EntryMatch match = new EntryMatch(entry.getRequest());
             if (entry.getPathsCount() > 0 && source.entries.putIfAbsent(key, entry) == null) {
-                source.keysByMatch.putIfAbsent(match, key);
+                if (source.keysByMatch.putIfAbsent(match, key) == null) {
+                    source.matches.addOwner(listSelectors(match), match);
+                }
                 entry.getPathsList().forEach(path -> source.keysByLabel.put(path.getRouteLabel(), key));
             }
         }
@@ -103,6 +112,22 @@ public final class Orphans {
         return getSource(context.children().getSource(direction)).keysByMatch.containsKey(new EntryMatch(direction));
     }
 
+    /** Returns whether an orphan with another match takes some of the packets of {@code direction}, which then must not be installed. */
+    public boolean overlapsFlow(Flow direction) {
+        Source source = getSource(context.children().getSource(direction));
+        if (source.keysByMatch.isEmpty() || direction.isDeleteRequested()) {
+            return false;
+        }
+        EntryMatch match = new EntryMatch(direction);
+        return source.matches.hasOwner(
+                listSelectors(match), other -> source.keysByMatch.containsKey(other) && !match.canCoexist(other));
+    }
+
+    private List<Selector> listSelectors(EntryMatch match) {
+        EndpointEntry endpoint = context.topology().getEndpoint(match.source());
+        return Selector.listSelectors(match.resolvePackets(endpoint), MatchRules.getPortGroup(endpoint));
+    }
+
     /** Returns whether {@code entry} is later than the request of {@code direction}, and no operator has discarded it. */
     public boolean supersedesFlow(SurveyedFlow entry, Flow direction) {
         return entry.getPathsCount() > 0
@@ -110,11 +135,15 @@ public final class Orphans {
                 && !table.isDiscarded(entry);
     }
 
-    /** Returns whether a command about {@code direction} would change an orphan that it does not name. */
+    /** Returns whether a command about {@code direction} would change an orphan that it does not name, or it has been refused for overlapping one. */
     public boolean blocksFlow(Flow direction) {
         Source source = getSource(context.children().getSource(direction));
         SurveyedFlow entry = source.findOrphan(new EntryMatch(direction));
-        return (entry != null && supersedesFlow(entry, direction)) || hasForeignKey(direction);
+        return (entry != null && supersedesFlow(entry, direction))
+                || hasForeignKey(direction)
+                || (direction.owner.getRefusal() != null
+                        && direction.owner.getRefusal().getReason() == RefusalReason.ORPHAN
+                        && overlapsFlow(direction));
     }
 
     /** Returns whether an orphan has the key of {@code direction}, which a log that did not know of its loss yet has issued again. */

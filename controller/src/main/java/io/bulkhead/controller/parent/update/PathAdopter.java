@@ -53,6 +53,11 @@ final class PathAdopter {
                     "its switch forwards a later entry, which the parent has lost; put the flow again, or discard that orphan")
             .build();
 
+    private static final Refusal OVERLAPPED = Refusal.newBuilder()
+            .setReason(RefusalReason.ORPHAN)
+            .setDetail("an orphan with another match takes some of its packets; discard that orphan")
+            .build();
+
     private final EngineContext context;
     private final ChildSurveys surveys;
     private final Orphans orphans;
@@ -79,7 +84,7 @@ final class PathAdopter {
             if (direction != null && isSuperseded(direction, surveyed)) {
                 unknownFlows.add(surveyed);
                 if (!direction.isDeleteRequested() && absentFlows.remove(direction)) {
-                    refuseFlow(direction);
+                    refuseFlow(direction, SUPERSEDED);
                 }
             } else if (direction == null || !absentFlows.remove(direction)) {
                 unknownFlows.add(surveyed);
@@ -99,6 +104,10 @@ final class PathAdopter {
                 .forEach(absentFlows::remove);
         Set<Integer> unknownLabels = collectRouteLabels(unknownFlows);
         for (Flow direction : absentFlows) {
+            if (StateRecovery.isUnsurveyed(direction) && orphans.overlapsFlow(direction)) {
+                refuseFlow(direction, OVERLAPPED);
+                continue;
+            }
             // A region's old log may have a flow that was deleted since, which it must not route again.
             if (StateRecovery.isUnsurveyed(direction)
                     && !needsAssignment(direction)
@@ -118,11 +127,11 @@ final class PathAdopter {
     }
 
     /** The switch does not have the logged paths. Their routes are frozen, so the entry keeps whatever it uses of them. */
-    private void refuseFlow(Flow direction) {
+    private void refuseFlow(Flow direction, Refusal refusal) {
         FlowTask.of(direction).unsurveyedChild = context.children.getSource(direction);
         direction.copyHeldPaths().forEach(context.paths::releasePath);
         context.paths.withdrawCommit(direction);
-        context.log.publishState(direction.owner, FlowState.REFUSED, SUPERSEDED);
+        context.log.publishState(direction.owner, FlowState.REFUSED, refusal);
         context.schedule.scheduleFlow(direction.owner);
     }
 

@@ -452,6 +452,7 @@ public final class StateRecovery {
                         || child.getSession() == null
                         || surveys.isEndpointUnread(flow.source)
                         || orphans.hasMatch(flow)
+                        || orphans.overlapsFlow(flow)
                         || getSource(child).unknownFlows.containsKey(new EntryMatch(flow)))) {
             FlowTask.of(flow).unsurveyedChild = child;
         }
