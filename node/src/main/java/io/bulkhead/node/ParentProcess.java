@@ -62,7 +62,8 @@ public final class ParentProcess extends ReplicaProcess {
 
         ControllerLoop loop = new ControllerLoop(this::fail, this::fail);
         // Every update passes through this one thread, and it waits for the helpers.
-        loop.raisePriority();
+        ParentInventory inventory = directory.readParentInventory();
+        loop.raisePriority(inventory.getEndpointsCount() >= MIN_WARM_UP_ENDPOINT_COUNT);
         addResource(loop::stop);
         ReplayExecutors executors = new ReplayExecutors(
                 loop,
@@ -79,7 +80,6 @@ public final class ParentProcess extends ReplicaProcess {
                 Runtime.getRuntime().maxMemory(),
                 () -> agreement.getStatus().generation(),
                 System::nanoTime);
-        ParentInventory inventory = directory.readParentInventory();
         ParentServices services = new ParentServices(config, directory, transport, peers, decorator.wrapPeers(peers));
         Replay replay = new Replay(new ReplayContext(names, services, agreement, executors), peers);
 

@@ -1,5 +1,6 @@
 package io.bulkhead.node;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.ParentController;
@@ -15,6 +16,7 @@ import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.routing.BoundaryTopology;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,8 +38,15 @@ final class ParentWarmUp {
     static final int NETWORK_COUNT = 6;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ParentWarmUp.class);
+    /** No network begins after this time, since on a slow machine it would otherwise compete with the first storm. */
+    private static final Duration MAX_DURATION = Duration.ofSeconds(12);
+
     private static final String REGION_ID = "region";
     private static final int FLOW_COUNT = 2_000;
+
+    /** A region's negotiations take far longer, above all for refused flows. */
+    private static final int REGION_FLOW_COUNT = 400;
+
     private static final int CUT_COUNT = 8;
     private static final int LINKS_PER_CUT = 4;
     private static final int STEPS_PER_PHASE = 60;
@@ -94,9 +103,10 @@ final class ParentWarmUp {
     static Map<String, Double> run(int networkCount, boolean hasRegion) {
         Map<String, Double> metrics = new HashMap<>();
         try (var unused = MDC.putCloseable(DomainWarmUp.LOG_CONTEXT_KEY, "true")) {
-            for (int seed = 0; seed < networkCount; seed++) {
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            for (int seed = 0; seed < networkCount && stopwatch.elapsed().compareTo(MAX_DURATION) < 0; seed++) {
                 ParentWarmUp warmUp = new ParentWarmUp(seed, hasRegion);
-                warmUp.loadAndCut();
+                warmUp.loadAndCut(hasRegion ? REGION_FLOW_COUNT : FLOW_COUNT);
                 warmUp.controller.collectMetrics(metrics::put);
             }
         } catch (InvalidProtocolBufferException | RuntimeException e) {
@@ -105,10 +115,10 @@ final class ParentWarmUp {
         return metrics;
     }
 
-    private void loadAndCut() throws InvalidProtocolBufferException {
+    private void loadAndCut(int flowCount) throws InvalidProtocolBufferException {
         runSteps();
         Submit.Builder submit = Submit.newBuilder();
-        for (int index = 1; index <= FLOW_COUNT; index++) {
+        for (int index = 1; index <= flowCount; index++) {
             submit.addChangesBuilder()
                     .setPut(WarmUpNetwork.createFlow(random).toBuilder()
                             .setId("f" + index)

@@ -46,6 +46,9 @@ final class WarmUpChild implements Connection<ParentMessage> {
     /** One in this many routes, and first legs, fails inside the domain in each cut. */
     private static final int FAILURE_RATIO = 24;
 
+    /** With the whole rates, a fifth of the flows would be refused, and their retries would take most of the time. */
+    private static final int RESERVATION_DIVISOR = 2;
+
     private record Plan(List<Integer> failedPorts, Map<Integer, PlannedIngress> ingressesBySlot) {}
 
     private final DomainInventory inventory;
@@ -172,7 +175,11 @@ final class WarmUpChild implements Connection<ParentMessage> {
         replies.drainTo(report);
         report.addAllCuts(cuts.takeChanges());
         for (Probe probe : commands.getProbesList()) {
-            destinationsByLabel.getOrDefault(probe.getRouteLabel(), this).report.addReceivedProbes(probe.getNonce());
+            destinationsByLabel
+                    .getOrDefault(probe.getRouteLabel(), this)
+                    .report
+                    .addReceivedProbes(probe.getNonce())
+                    .addProbeTimesNs(0);
         }
     }
 
@@ -181,8 +188,8 @@ final class WarmUpChild implements Connection<ParentMessage> {
         Leg leg = legs.get(hop.getLegId());
         Long previousKbps = ratesKbpsByHop.put(List.of(hop.getRouteLabel(), hop.getEntryPort()), hop.getRateKbps());
         if (leg != null) {
-            router.getLedger().release(leg, Objects.requireNonNullElse(previousKbps, 0L));
-            router.getLedger().reserve(leg, hop.getRateKbps());
+            router.getLedger().release(leg, Objects.requireNonNullElse(previousKbps, 0L) / RESERVATION_DIVISOR);
+            router.getLedger().reserve(leg, hop.getRateKbps() / RESERVATION_DIVISOR);
         }
     }
 

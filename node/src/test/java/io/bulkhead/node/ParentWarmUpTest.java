@@ -21,8 +21,8 @@ final class ParentWarmUpTest {
     void repairsFlowsThroughARegion() {
         Map<String, Double> metrics = ParentWarmUp.run(1, true);
 
-        assertThat(metrics.get("bulkhead_failed_routes_total")).isGreaterThan(1_000);
-        assertThat(metrics.get("bulkhead_flows_installed")).isGreaterThan(500);
+        assertThat(metrics.get("bulkhead_failed_routes_total")).isGreaterThan(200);
+        assertThat(metrics.get("bulkhead_flows_installed")).isGreaterThan(200);
         assertThat(metrics.get("bulkhead_domains_quarantined")).isZero();
     }
 }
