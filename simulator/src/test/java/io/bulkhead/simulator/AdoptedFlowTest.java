@@ -5,13 +5,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.simulator.cluster.Group.Fault;
+import io.bulkhead.simulator.runtime.Conditions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A flow is modified while its source domain loses its disks, and the groups above keep theirs. */
 class AdoptedFlowTest {
+    /** The domain can credit a flow's own paths only once it has the flow's key. The top group routes a group's member. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flowThatFillsItsLinkIsNotRefusedForItsOwnCapacity(boolean hasRegions) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, hasRegions ? Map.of("a", "west", "b", "west") : Map.of(), "200/100 a", "200 a b c");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "a").setSource(ChainFixture.TWIN_ENDPOINT), 1_000);
+        List<Refusal> refusals = new ArrayList<>();
+        fixture.repeatTask(1, () -> refusals.add(fixture.getRecord(flow).getRefusal()));
+
+        fixture.cluster.getGroup("a").loseDisks(false, 0);
+        fixture.runForMs(50);
+        fixture.putFlow(flow.toBuilder().setBandwidthKbps(90).setDiversityGroup("relays"), 10_000);
+
+        assertThat(refusals).map(Refusal::getReason).doesNotContain(RefusalReason.NO_CAPACITY);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
     /** The parent has never heard of the entry's version, and its rate is that of the earlier revision. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.child;
 
+import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Connection;
@@ -8,7 +9,9 @@ import io.bulkhead.protocol.PartialAcknowledgement;
 import io.bulkhead.protocol.Report;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -53,6 +56,11 @@ public final class Session {
     private final LongArrayFIFOQueue recentSendTimesNs = new LongArrayFIFOQueue();
 
     private final ArrayDeque<Query> recentQueries = new ArrayDeque<>();
+
+    /** The Commands that wait for a commit of the log, in order. */
+    private final List<ParentMessage> heldMessages = new ArrayList<>();
+
+    private int holdCount;
     private long sentSequence;
     private long sentLogPosition;
     private long lastSentNs;
@@ -72,6 +80,17 @@ public final class Session {
             outbox = Commands.newBuilder().setSequence(sentSequence + 1);
         }
         return outbox;
+    }
+
+    /** Sends no Commands from this step's on before {@code batch} is committed, so that no later command overtakes them. */
+    public void holdUntilCommit(LogBatch batch) {
+        holdCount++;
+        batch.runAfterCommit(() -> {
+            if (--holdCount == 0) {
+                heldMessages.forEach(connection::send);
+                heldMessages.clear();
+            }
+        });
     }
 
     /** Runs {@code action} once the child has applied this step's commands; never, if the session ends first. */
@@ -126,7 +145,13 @@ public final class Session {
             sentLogPosition = logPosition;
             getOutbox().setLogPosition(logPosition);
         }
-        connection.send(ParentMessage.newBuilder().setCommands(getOutbox()).build());
+        ParentMessage message =
+                ParentMessage.newBuilder().setCommands(getOutbox()).build();
+        if (holdCount > 0) {
+            heldMessages.add(message);
+        } else {
+            connection.send(message);
+        }
         sentSequence++;
         if (getOutbox().getRepeatsFailures()) {
             recentQueries.add(new Query(sentSequence, nowNs));

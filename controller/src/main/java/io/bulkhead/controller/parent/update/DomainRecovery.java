@@ -119,7 +119,9 @@ final class DomainRecovery {
         }
         context.paths.awaitIngress(direction);
         context.log.notifyListeners(direction.owner);
-        context.parent.batch().runAfterCommit(() -> session.getOutbox().addAssignments(assignment));
+        // The child could not credit the flow's own paths to a Reserve that preceded the assignment.
+        session.getOutbox().addAssignments(assignment);
+        session.holdUntilCommit(context.parent.batch());
         return status.toBuilder()
                 .setFlowKey(direction.key)
                 .setEpoch(direction.getEpoch())
