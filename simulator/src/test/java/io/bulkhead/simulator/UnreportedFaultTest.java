@@ -13,10 +13,13 @@ import io.bulkhead.simulator.cluster.Group.Fault;
 import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Host;
+import io.bulkhead.softswitch.core.Port;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the parent shows while a fault's only witness has not reported it. */
@@ -31,6 +34,25 @@ class UnreportedFaultTest {
     @Test
     void smallMtuInALateTransitDomainIsNotOkAfterAFailoverOfTheParent() {
         assertNotOkBeforeTheTransitDomainReports(Map.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "a-b"})
+    void dropDuringAFailoverShowsButNoEarlierOne(String link) {
+        ChainFixture fixture = new ChainFixture("200 a b e");
+        Port port = fixture.getWire(link).to().getPort(fixture.getWire(link).toPort());
+        FlowSpec flow = fixture.startFlow("a", "e");
+        port.addReceiveDrop(true);
+        fixture.runForMs(75_000);
+        fixture.cluster.getGroup("b").injectFault(Fault.KILL, 0, false);
+        fixture.runForMs(13_000);
+        assertThat(fixture.getRecord(flow).hasHealth()).isFalse();
+
+        fixture.cluster.getGroup("b").injectFault(Fault.KILL, 0, false);
+        port.addReceiveDrop(true);
+        fixture.runForMs(13_000);
+
+        assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(Cause.FRAMES_DROPPED);
     }
 
     private static void assertNotOkBeforeTheTransitDomainReports(Map<String, String> regionIds) {

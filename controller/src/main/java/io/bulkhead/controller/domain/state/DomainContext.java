@@ -54,7 +54,7 @@ public final class DomainContext {
         holds = new HoldTable(interior, legs, pipeline, admission);
         routes = new RouteTable(neighbours, reports);
         forwardingVerifier = new ForwardingVerifier(this);
-        linkVerifier = new LinkVerifier(interior, dataPlane, environment, forwardingVerifier);
+        linkVerifier = new LinkVerifier(this, forwardingVerifier);
         drains = new InteriorDrains(this);
     }
 

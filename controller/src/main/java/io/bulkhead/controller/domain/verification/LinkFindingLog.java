@@ -3,10 +3,12 @@ package io.bulkhead.controller.domain.verification;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LINK_FINDINGS;
 
 import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.domain.StoredDropCounts;
 import io.bulkhead.controller.domain.StoredLinkFinding;
 import io.bulkhead.controller.domain.StoredLinkFindings;
 import io.bulkhead.controller.domain.StoredPortFinding;
 import io.bulkhead.controller.domain.state.StoreTables;
+import io.bulkhead.controller.domain.state.SwitchGenerations;
 import io.bulkhead.replication.StoreContents;
 import java.util.List;
 import java.util.Objects;
@@ -16,10 +18,17 @@ public final class LinkFindingLog {
     private final List<LinkDirection> directions;
     private final PortMonitor ports;
     private final LossyLegs lossyLegs;
+    private final SwitchGenerations generations;
     private final Environment environment;
     private StoredLinkFindings loggedFindings = StoredLinkFindings.getDefaultInstance();
 
-    LinkFindingLog(List<LinkDirection> directions, PortMonitor ports, LossyLegs lossyLegs, Environment environment) {
+    LinkFindingLog(
+            List<LinkDirection> directions,
+            PortMonitor ports,
+            LossyLegs lossyLegs,
+            SwitchGenerations generations,
+            Environment environment) {
+        this.generations = generations;
         this.lossyLegs = lossyLegs;
         this.ports = ports;
         this.directions = directions;
@@ -35,6 +44,12 @@ public final class LinkFindingLog {
             PortCondition port = ports.findPort(finding.getSwitchNumber(), finding.getSwitchPort());
             if (port != null) {
                 port.restoreFinding(finding);
+            }
+        }
+        for (StoredDropCounts counts : loggedFindings.getDropCountsList()) {
+            PortCondition port = ports.findPort(counts.getSwitchNumber(), counts.getSwitchPort());
+            if (port != null) {
+                port.restoreDropCounts(counts);
             }
         }
         for (StoredLinkFinding finding : loggedFindings.getFindingsList()) {
@@ -57,13 +72,23 @@ public final class LinkFindingLog {
                 .map(PortCondition::createFinding)
                 .filter(Objects::nonNull)
                 .forEach(builder::addPorts);
+        ports.getPorts().stream()
+                .filter(port -> port.hasBaseline() && port.createFinding() == null)
+                .map(PortCondition::createDropCounts)
+                .forEach(builder::addDropCounts);
         StoredLinkFindings findings =
                 builder.addAllLegs(lossyLegs.createFindings()).build();
         if (!findings.equals(loggedFindings)) {
+            generations.deferWrite(StoreTables.createWrite(DOMAIN_TABLE_LINK_FINDINGS, 0, findings));
+            // Counts concern only flows, and the batch of the next flow includes them.
+            if (!omitCounts(findings).equals(omitCounts(loggedFindings))) {
+                generations.appendDeferredWrites();
+            }
             loggedFindings = findings;
-            environment
-                    .getLog()
-                    .append(List.of(StoreTables.createWrite(DOMAIN_TABLE_LINK_FINDINGS, 0, findings)), () -> {});
         }
+    }
+
+    private static StoredLinkFindings omitCounts(StoredLinkFindings findings) {
+        return findings.toBuilder().clearDropCounts().build();
     }
 }

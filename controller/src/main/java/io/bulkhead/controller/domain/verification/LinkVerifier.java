@@ -2,6 +2,7 @@ package io.bulkhead.controller.domain.verification;
 
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PortCauses;
+import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.controller.domain.state.NetworkState;
 import io.bulkhead.model.InteriorLink;
@@ -76,11 +77,10 @@ public final class LinkVerifier {
     private long nextHeartbeatNs;
     private long allowedPostponementNs = MAX_POSTPONEMENT_NS;
 
-    public LinkVerifier(
-            Interior interior, DataPlane dataPlane, Environment environment, ForwardingVerifier forwardingVerifier) {
-        this.interior = interior;
-        this.dataPlane = dataPlane;
-        this.environment = environment;
+    public LinkVerifier(DomainContext context, ForwardingVerifier forwardingVerifier) {
+        interior = context.interior;
+        dataPlane = context.dataPlane;
+        environment = context.environment;
         this.forwardingVerifier = forwardingVerifier;
         network = interior.network;
         ports = new PortMonitor(interior, dataPlane);
@@ -96,7 +96,7 @@ public final class LinkVerifier {
             linksByNumber[link.number] = link;
             directions.addAll(link.directions);
         }
-        findingLog = new LinkFindingLog(directions, ports, lossyLegs, environment);
+        findingLog = new LinkFindingLog(directions, ports, lossyLegs, context.generations, environment);
         heartbeats = new LinkHeartbeats(interior, dataPlane, ports, directions);
         nextHeartbeatNs = environment.getTimeNs() + HEARTBEAT_INTERVAL_NS;
         nextRoundNs = environment.getTimeNs() + ROUND_INTERVAL_NS;

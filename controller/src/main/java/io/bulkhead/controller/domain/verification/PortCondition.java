@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain.verification;
 
+import io.bulkhead.controller.domain.StoredDropCounts;
 import io.bulkhead.controller.domain.StoredPortFinding;
 import io.bulkhead.openflow.DataPlane.PortCounters;
 import io.bulkhead.protocol.FlowHealth.Cause;
@@ -113,9 +114,28 @@ final class PortCondition {
     }
 
     void recordCounters(PortCounters counters) {
-        boolean isComparable = readRound - explainedDropsRound > COUNTER_LAG_ROUNDS;
-        inbound.addReading(counters.receiveDropCount(), isComparable);
-        outbound.addReading(counters.sendDropCount(), isComparable);
+        inbound.addReading(counters.receiveDropCount(), hasBaseline());
+        outbound.addReading(counters.sendDropCount(), hasBaseline());
+        readRound = round;
+    }
+
+    /** Returns whether a later reading with higher counts shows a fault. */
+    boolean hasBaseline() {
+        return readRound - explainedDropsRound > COUNTER_LAG_ROUNDS;
+    }
+
+    StoredDropCounts createDropCounts() {
+        return StoredDropCounts.newBuilder()
+                .setSwitchNumber(switchNumber)
+                .setSwitchPort(switchPort)
+                .setReceiveDropCount(inbound.dropCount)
+                .setSendDropCount(outbound.dropCount)
+                .build();
+    }
+
+    void restoreDropCounts(StoredDropCounts counts) {
+        inbound.dropCount = counts.getReceiveDropCount();
+        outbound.dropCount = counts.getSendDropCount();
         readRound = round;
     }
 

@@ -78,6 +78,10 @@ public final class PortMonitor {
         return Objects.requireNonNull(findPort(switchNumber, switchPort));
     }
 
+    Collection<PortCondition> getPorts() {
+        return portsByKey.values();
+    }
+
     Int2ObjectMap<PortCondition> getBoundaryPorts() {
         return boundaryPorts;
     }
