@@ -14,16 +14,19 @@ import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.lab.process.Directories;
 import io.bulkhead.transport.PortAllocator;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No token that was revoked after a backup works after its restore, whichever gateways remember the revocation. */
 final class RestoredTokensIT {
@@ -36,9 +39,10 @@ final class RestoredTokensIT {
     private ClientConfig config;
     private Path backup;
 
-    @Test
-    void suspendsEveryTokenWhoseRevocationMayBeLost(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root)
-            throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void suspendsEveryTokenWhoseRevocationMayBeLost(
+            boolean returnsWithOldFiles, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws IOException {
         try (PortAllocator ports = new PortAllocator();
                 TestDeployment started = new TestDeployment(root)) {
             servers = started;
@@ -72,6 +76,14 @@ final class RestoredTokensIT {
             send(0, admin, "DELETE", "/v1/tokens/successor/suspension", null);
             awaitAnswer(1, successor, "active");
 
+            Path gatewayDirectory = deployment.getProcess("gateway-1").path();
+            Map<Path, byte[]> oldFiles = new HashMap<>();
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(gatewayDirectory, "revoked-tokens.*")) {
+                for (Path file : files) {
+                    oldFiles.put(file, Files.readAllBytes(file));
+                }
+            }
+
             // Only the first gateway learns of the revocation, and is down after the restore.
             servers.stop(SECOND_GATEWAY);
             send(0, successor, "DELETE", "/v1/tokens/admin", null);
@@ -80,8 +92,14 @@ final class RestoredTokensIT {
             servers.start(SECOND_GATEWAY);
             assertThat(awaitAnswer(1, admin, "gateway-1")).startsWith("503");
 
-            // It returns without its file.
-            Files.delete(deployment.getProcess("gateway-1").getRevokedTokensFile());
+            // It returns without its file, or with a copy from before the revocation.
+            if (returnsWithOldFiles) {
+                for (Map.Entry<Path, byte[]> file : oldFiles.entrySet()) {
+                    Files.write(file.getKey(), file.getValue());
+                }
+            } else {
+                Files.delete(deployment.getProcess("gateway-1").getRevokedTokensFile());
+            }
             String secret = runCommand(
                             "token", "add", deployment.getProcess("gateway-1").path())
                     .lines()

@@ -11,9 +11,11 @@ import io.bulkhead.protocol.TokenRecord;
 import io.bulkhead.protocol.TokenSet;
 import io.bulkhead.transport.PrivateFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -26,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The gateway's own durable copy of the revocations. A parent that is restored from a backup has lost the later ones, so
  * the gateway keeps refusing those tokens, and revokes them again. The file's ID shows the parent whether it is
- * still the one that the gateway had at the backup.
+ * still the one that the gateway had at the backup. A copy of the file may be old, so it gets another ID.
  */
 public final class RevokedTokens {
     private static final Logger LOG = LoggerFactory.getLogger(RevokedTokens.class);
@@ -34,6 +36,10 @@ public final class RevokedTokens {
     private record Registration(long term, long fileId) {}
 
     private final Path file;
+
+    /** Has the status change time of {@link #file}, which no copy preserves. */
+    private final Path changeTimeFile;
+
     private final String gatewayName;
     private final ParentLink parent;
     private final Map<ByteString, TokenRecord> tokensByHash = new LinkedHashMap<>();
@@ -44,13 +50,17 @@ public final class RevokedTokens {
 
     public RevokedTokens(Path file, String gatewayName, ParentLink parent) throws IOException {
         this.file = file;
+        changeTimeFile = file.resolveSibling("revoked-tokens.ctime");
         this.gatewayName = gatewayName;
         this.parent = parent;
         if (Files.exists(file)) {
             try {
                 TokenSet saved = TokenSet.parseFrom(Files.readAllBytes(file));
                 addRevokedTokens(saved);
-                fileId = saved.getFileId();
+                if (Files.exists(changeTimeFile)
+                        && Arrays.equals(Files.readAllBytes(changeTimeFile), readChangeTime())) {
+                    fileId = saved.getFileId();
+                }
             } catch (InvalidProtocolBufferException e) {
                 throw new IOException(file + " is corrupt; copy it from another gateway, or delete it", e);
             }
@@ -121,6 +131,7 @@ public final class RevokedTokens {
                             .setFileId(id)
                             .build()
                             .toByteArray());
+            PrivateFiles.write(changeTimeFile, readChangeTime());
             savedCount = tokensByHash.size();
             fileId = id;
         } catch (IOException e) {
@@ -133,6 +144,10 @@ public final class RevokedTokens {
                     isDeleted,
                     e);
         }
+    }
+
+    private byte[] readChangeTime() throws IOException {
+        return Files.getAttribute(file, "unix:ctime").toString().getBytes(StandardCharsets.UTF_8);
     }
 
     /** All gateways use the same idempotency key, so the audit log gets one record. */
