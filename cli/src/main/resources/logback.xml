@@ -25,7 +25,7 @@
     </encoder>
   </appender>
 
-  <logger name="io.bulkhead" level="${BULKHEAD_LOG_LEVEL:-INFO}"/>
+  <logger name="io.bulkhead" level="${BULKHEAD_LOG_LEVEL:-${bulkhead.defaultLogLevel:-INFO}}"/>
   <root level="${BULKHEAD_LIBRARY_LOG_LEVEL:-WARN}">
     <appender-ref ref="${BULKHEAD_LOG_FORMAT:-text}"/>
   </root>

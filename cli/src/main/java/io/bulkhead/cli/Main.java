@@ -24,6 +24,7 @@ import io.bulkhead.cli.lab.LabCommand;
 import io.bulkhead.cli.switchcheck.SwitchCommand;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
+import java.util.Collections;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -68,6 +69,15 @@ public final class Main {
             BenchCommand.class,
             CommandLine.HelpCommand.class);
 
+    /** The other commands report by their output, so their INFO logs would only obscure it. */
+    private static final List<Class<?>> SERVER_COMMANDS = List.of(
+            ControllerCommand.class,
+            GatewayCommand.class,
+            SwitchHostCommand.class,
+            LabCommand.class,
+            DemoCommand.class,
+            BenchCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -77,6 +87,9 @@ public final class Main {
                         && arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
                 .toList();
+        if (Collections.disjoint(named, SERVER_COMMANDS)) {
+            System.setProperty("bulkhead.defaultLogLevel", "WARN");
+        }
         try {
             System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
         } catch (OutOfMemoryError e) {
