@@ -13,6 +13,7 @@ import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,5 +58,28 @@ class AdoptedFlowTest {
 
         assertThat(fixture.getRecord(flow).getState()).isEqualTo(isDeleted ? FlowState.DELETED : FlowState.INSTALLED);
         assertThat(fixture.isForwarding(flow)).isEqualTo(!isDeleted);
+    }
+
+    /** Both groups recover, and the top group removes no flow that it has not surveyed. The successor must not precede that removal. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 600, 700, 800})
+    void successorOfADeletedFlowKeepsForwardingAfterItsRegionsRecovery(int delayMs) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("a", "west"), "200 a b", "200 b c");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "a").setSource(ChainFixture.TWIN_ENDPOINT), 500);
+        fixture.cluster.getGroup("west").loseDisks(false, 0);
+        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Fault.KILL, 0, false);
+        fixture.runForMs(delayMs);
+        long formerKey = fixture.getRecord(flow).getKey();
+        fixture.deleteFlow(flow, 10);
+        fixture.putFlow(flow.toBuilder(), 0);
+        assertThat(fixture.measureMsUntil(() -> fixture.getRecord(flow).getKey() != formerKey
+                        && fixture.getRecord(flow).getState() == FlowState.INSTALLED))
+                .isLessThan(5_000);
+        AtomicInteger outageMs = new AtomicInteger();
+        fixture.repeatTask(1, () -> outageMs.addAndGet(fixture.isForwarding(flow) ? 0 : 1));
+
+        fixture.runForMs(3_000);
+
+        assertThat(outageMs).hasValue(0);
     }
 }

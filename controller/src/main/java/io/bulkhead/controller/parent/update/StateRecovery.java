@@ -452,6 +452,8 @@ public final class StateRecovery {
                         || child.getSession() == null
                         || surveys.isEndpointUnread(flow.source)
                         || orphans.hasMatch(flow)
+                        // An unsurveyed predecessor is not removed yet, and a region would keep both.
+                        || (!isRegion() && context.parent.flows().hasPendingDeleteWithMatch(flow))
                         || orphans.overlapsFlow(flow)
                         || getSource(child).unknownFlows.containsKey(new EntryMatch(flow)))) {
             FlowTask.of(flow).unsurveyedChild = child;
