@@ -7,9 +7,10 @@
 **Cause.** An inspection during a recovery skips the group's own links, whose ledger may count a flow twice, and the flows that are not surveyed yet.
 The inspection after the release fell into the recovery, and none followed it.
 
-**Fix.** The end of a recovery schedules an inspection of all paths. A region's inspection makes its parent inspect too.
+**Fix.** An inspection checks those links during a recovery too, since only live, surveyed paths count toward an eviction. The first fix, one more pass at the end of a recovery, let a liar
+suspend the check by prolonging the recovery.
 
-**Cost.** One more pass, 2 s after each recovery.
+**Cost.** A pass every 2 s over the paths of a domain whose link has more reservations than capacity.
 
 **Not shown.** Earlier seeds with this symptom do not replay on the present code, so they may have had other causes.
 

@@ -17,4 +17,6 @@ Asking again, or waiting, only moves that window.
 
 **Not built.** The entries could stay until another flow needs their capacity, which would make the test pass. Every tier's ledger would need reservations that can be revoked, and a repair that needs one would wait for another round.
 
+So only the window of a removal in flight is a limit. The test is not one, and stays pinned. Damping no first failure might pass it too, but would still shut the path before its replacement.
+
 **Test.** `RepairedPathTest`, which is expected to fail.

@@ -18,7 +18,10 @@ A gateway saves a revocation before it acknowledges it, so the gateways' files t
 each gateway repeats the revocations that the log lacks, and then shows its ID. Until all have, the configured tokens get 503; one wrong ID suspends them.
 `token add` writes a new one into a gateway's directory. The children's fingerprints and the wait are deleted.
 
-**Limits.** A configured token works again if every gateway that knew of its revocation returns with an older copy of its file. A backup of an earlier release lists no
+An older copy of the file had the same ID, and revived the token. A second file now has the first one's status change time, which no copy preserves, and a mismatch gives the file a new ID. An ID for each
+start of a gateway was rejected: the documented restore may restart every process, and would end without a token.
+
+**Limits.** A configured token works again if every gateway that knew of its revocation returns to a file system snapshot. Every disk then equals one without the revocation, for which the restore must keep the token. A backup of an earlier release lists no
 gateways, so only a surviving file revokes such a token. With old or empty disks and no restore, the files are the only copy.
 
 ## Naming the subject

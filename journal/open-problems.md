@@ -32,18 +32,8 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 ## Wrong answers
 
-- A region's new leader omits from its Hello the findings of a child that has not reported yet, and the parent takes that for their end. After a restart of all groups, with the transit domain 4 s late,
-  a flow on its link with a small MTU shows `ok`. `PortFaultTest` saw it once in a plain failover, at 6716f48e. A port's drops during its domain's failover are missed too.
-- A standby stays `standby_failed` for the 600 s that the simulator waits, although its tables are whole: seed 98002473 with three tiers, at fc26c84b. The flow left that path for packet loss
-  while a domain on it lied. The cause outlasts the liar's recovery, and the standby is not replaced. It is not traced further.
-- Seed 98002530 with three tiers, at fc26c84b, ends with a false `no_capacity` after a domain's loss of disks: see [What remains](orphans.md#what-remains).
 - A switch that falls silent while idle is noticed only when it is written to. The first flow to it shows `no_path`, and then `domain_unavailable`.
-- A region with old disks that sends its Hello before any child has a session can stall its recovery. A [rejected design](allocator-children.md#unknown-is-not-down) that allowed this order failed seeds 70 and 146
-  with four tiers. Today the order needs a region whose only child misses its whole warm-up, and no run has shown it.
-- No inspection looks for overbooked boundary links [during a recovery](orphans.md#what-remains), which a liar can prolong with invented orphans or dead switches.
-- A revoked token of `config.json` [works again after a restore](credentials-and-copies.md#tokens-after-a-restore) if every gateway that knew of the revocation returns with an older file.
-- A model-made check of a client history on real processes found two faults, both untraced. A flow that was refused and never installed, and was put again as bidirectional, stayed `unknown` with
-  `removal_unconfirmed` for over 60 s after a failover of the parent. And right after a restart of the parent, a DELETE with the `If-Match` of a finished delete got 202 instead of 412.
+- A deleted predecessor can [interrupt its successor or stall a recovery](orphans.md#what-remains) in nested regions that have lost their disks.
 - A flow can show `deleted` because [a lying region says so](bug-early-deleted.md).
 - A flow stays `ok` although a switch with correct tables [drops its packets](bug-late-interior-findings.md), or although it is [above its latency bound](bug-latency-above-bound.md),
   if the excess is below about 10 ms, also a constant one, or if the control connections are slow.

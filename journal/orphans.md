@@ -48,8 +48,10 @@ An import took 3,000 over in 3 s and 6 s, and the others were discarded in about
 
 - A deleted flow returns with an old log, since no switch has a trace of a delete. The alarm says so.
 - A frozen route keeps the capacity of flows that have left it, so a dead switch costs capacity until it is removed. Only a survey could tell that capacity from a lost flow's.
-- During a recovery, no inspection looks for overbooked links of the group itself. Orphans and dead switches, real or invented, can now make that long.
 - With old disks in the domain too, a lost change of a local flow's latency bound leaves no trace in its entry, and is undone.
 - A label collision is tested only with a forged survey. One that a failure hits within the move can take the orphan's path.
 - A pinned flow cannot regain a path that was lost before its domain lost its disks: no store has the links, and no switch the entries.
-- Seed 98002530 with three tiers: a region sent a reservation 6 ms before the flow's assignment, which waits for a commit. The domain could not credit the flow's own paths, and nothing lifted the refusal. Not fixed.
+- **A deleted key takes its successor's entry** (one seed with four tiers, which no longer replays). The inner region had old disks and the outer one empty disks, and the ingress switch was disconnected.
+  When it returned, the inner region assigned the successor's entry to the deleted key of its old log, and removed it.
+- **Two nested regions stall** (seed 320, four tiers, at 0066fef6, in a private variant that lets a region send its Hello before any child has a session). The inner one lists a deleted predecessor without paths. The top group
+  assigns that entry to the successor, whose former key it becomes, so the outer region surveys for good. `InheritedFlows.assignFlow` should take no former key from an entry without paths; that is untested.

@@ -38,7 +38,7 @@ All six proofs hold. Each limit is in [Security](../docs/security.md#limits), th
 
 | Test or checker | What it now permits |
 | --- | --- |
-| `GROUP_DIVERSITY` | Two members share an SRLG if one path was never shown as regular, also when no domain lies. A path that ends before any record shows it is therefore not checked for SRLGs. Links, switches and installed flows are checked as before. |
+| `GROUP_DIVERSITY` | Two members share an SRLG if one path is provisional, also when no domain lies. Without `--parent model`, a path that ends before any record shows it is not checked for SRLGs. Links, switches and installed flows are checked as before. |
 | `floodOfShortestFramesStaysWithinItsMeterWithItsLabels`, `hopCountsOnlyWhatItsMeterPasses`, `labelFloodExceedsReservationOnlyWithoutMeters` | A flood passes up to 17% more, which the links' headroom covers. A neighbour's burst is up to 83% longer: 4.5 Mbit instead of 2.5 for a flow of 1 Mbit/s. |
 | The two pins of floods within their reservation | Their replacements compare with the share of the line rate. They omit flows below 50 kbit/s and unpadded frames on Ethernet, which exceed that share at the default of 60%. |
 | Three pins in `SmallLatencyExcessTest` | `latency_unverified`, which moves no flow, instead of `latency_exceeded`. |
