@@ -11,8 +11,11 @@ import static io.bulkhead.openflow.TestDomain.getPortTo;
 import static io.bulkhead.openflow.TestFrames.createLabelledFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.model.PacketMatch;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.QueueModel;
+import io.bulkhead.model.match.IpProtocols;
+import io.bulkhead.model.match.Prefixes;
 import io.bulkhead.model.network.LinkCapacities;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
@@ -29,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A flow and a transit route share a leg from the first switch to the last one's boundary port. */
 class QueueAndMeterTest {
@@ -199,13 +201,32 @@ class QueueAndMeterTest {
         new QueueAndMeterTest().assertHopPassesBacklog(queueClass, delayMs);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void flowPassesFragments() {
+    /** A switch sees no port in a fragment, so a flow that passed them unasked would open every port of its destination. */
+    @ParameterizedTest
+    @ValueSource(shorts = {0x2000, 0x2064, 0x00c8})
+    void flowPassesFragmentsOnlyIfItAllowsThem(short flagsAndOffset) {
         putRules(QueueClasses.STANDARD, 1000);
-        ByteBuffer.wrap(flowFrame).putShort(20, (short) 0x2000);
+        ByteBuffer.wrap(flowFrame).putShort(20, flagsAndOffset);
+        assertThat(domain.sendFrame(FIRST, SOURCE.getSwitchPort(), flowFrame)).isEmpty();
+
+        PacketMatch packets = PacketMatch.newBuilder()
+                .addSources(Prefixes.fromIp(SOURCE.getIp()))
+                .addDestinations(Prefixes.fromIp(MATCH.destinationIp()))
+                .setIpProtocol(IpProtocols.UDP)
+                .setPort(MATCH.port())
+                .setAllowsFragments(true)
+                .build();
+        IngressEntry path = new IngressEntry(2, new LegStart(ROUTE, 0, SEGMENT, getPortTo(1)));
+        dataPlane.removeIngress(MATCH);
+        dataPlane.putIngress(
+                new DataPlane.FlowMatch(SOURCE.getNumber(), packets), QueueClasses.STANDARD, 1000, path, null);
+        dataPlane.flush(() -> {});
+        domain.runEvents();
 
         assertThat(domain.sendFrame(FIRST, SOURCE.getSwitchPort(), flowFrame)).hasSize(1);
+        assertThat(domain.sendFlowPacket()).hasSize(1);
+        byte[] otherPort = TestFrames.createUdpFrame(SOURCE.getIp(), MATCH.destinationIp(), MATCH.port() + 1);
+        assertThat(domain.sendFrame(FIRST, SOURCE.getSwitchPort(), otherPort)).isEmpty();
     }
 
     @Test

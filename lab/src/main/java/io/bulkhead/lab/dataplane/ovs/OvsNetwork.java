@@ -216,7 +216,7 @@ public final class OvsNetwork implements EmulatedNetwork {
         }
     }
 
-    static boolean isOnPath(String program) {
+    public static boolean isOnPath(String program) {
         return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1))
                 .anyMatch(directory -> Files.isExecutable(Path.of(directory, program)));
     }

@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.projectfloodlight.openflow.protocol.OFMessage;
 
 /** A driver on the test's thread, connected to one switch of either kind. It records what it exchanges. */
@@ -33,6 +34,7 @@ final class DrivenSwitch implements DataPlane.Listener, SwitchChannel {
     final List<OFMessage> sentMessages = new ArrayList<>();
     final List<String> receivedFrames = new ArrayList<>();
     final List<HopCounter> counters = new ArrayList<>();
+    Supplier<DataPlane.SwitchRules> readRules;
     String status = "unknown";
     SwitchCapacity capacity = SwitchCapacity.UNLIMITED;
 
@@ -146,5 +148,11 @@ final class DrivenSwitch implements DataPlane.Listener, SwitchChannel {
     @Override
     public void onHopCounters(long round, long asOfRound, List<HopCounter> newCounters) {
         counters.addAll(newCounters);
+    }
+
+    @Override
+    public boolean onTablesRead(int switchNumber, Supplier<DataPlane.SwitchRules> rules) {
+        readRules = rules;
+        return true;
     }
 }

@@ -34,9 +34,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -67,6 +70,12 @@ class OvsDifferentialIT {
     private static final DomainInventory INVENTORY =
             Inventories.split(NETWORK, new Random(1)).domains().get(0);
 
+    /** Tags the tests of {@link #STATION_NETWORK}. */
+    private static final String STATIONS = "stations";
+
+    private static final Network STATION_NETWORK =
+            new Network(NETWORK.domains(), NETWORK.switches(), NETWORK.links(), StationCase.ENDPOINTS);
+
     /** The far end of one of the tested switch's ports. */
     private record Peer(PacketSocket socket, int interfaceIndex) {}
 
@@ -75,15 +84,18 @@ class OvsDifferentialIT {
 
     private final Map<Integer, Peer> peersByPort = new HashMap<>();
     private final Map<Integer, Integer> portsByInterface = new HashMap<>();
+    private DomainInventory inventory;
     private OvsTopology topology;
     private BridgeWire wire;
     private DrivenSwitch bridge;
 
     @BeforeEach
-    void startBridge() throws IOException {
+    void startBridge(TestInfo test) throws IOException {
         Optional<String> missingPrerequisite = OvsNetwork.findMissingPrerequisite();
         assumeTrue(missingPrerequisite.isEmpty(), () -> "Skipped: " + missingPrerequisite.orElseThrow());
-        topology = OvsTopology.build(NETWORK, directory);
+        Network network = test.getTags().contains(STATIONS) ? STATION_NETWORK : NETWORK;
+        inventory = Inventories.split(network, new Random(1)).domains().get(0);
+        topology = OvsTopology.build(network, directory);
         Wiring wiring = topology.getWiring();
         for (int linkEnd : wiring.getLinkEnds(0)) {
             int farEnd = Wiring.getOppositeEnd(linkEnd);
@@ -93,15 +105,17 @@ class OvsDifferentialIT {
                     topology.getDomainNamespace(topology.getDomainOfLinkEnd(farEnd)),
                     OvsTopology.getLinkInterface(farEnd));
         }
-        for (int endpoint = 0; endpoint < 2; endpoint++) {
-            addPort(
-                    NETWORK.endpoints().get(endpoint).port(),
-                    OvsTopology.getAccessInterface(endpoint),
-                    topology.getHostNamespace(endpoint),
-                    OvsTopology.HOST_INTERFACE);
+        for (int endpoint : topology.listPortOwners(0)) {
+            if (wiring.getSwitchOfEndpoint(endpoint) == 0) {
+                addPort(
+                        network.endpoints().get(endpoint).port(),
+                        OvsTopology.getAccessInterface(endpoint),
+                        topology.getHostNamespace(endpoint),
+                        OvsTopology.HOST_INTERFACE);
+            }
         }
         wire = new BridgeWire(topology.getManagementSocket(0));
-        bridge = new DrivenSwitch(INVENTORY, wire);
+        bridge = new DrivenSwitch(inventory, wire);
     }
 
     @AfterEach
@@ -119,20 +133,46 @@ class OvsDifferentialIT {
     @ValueSource(longs = {1, 2, 3})
     void bothSwitchesForwardAndCountAlike(long seed) throws IOException {
         RandomCase testCase = new RandomCase(INVENTORY, seed);
-        List<Input> inputs = testCase.createInputs(FRAME_COUNT);
+        compareSwitches(testCase::putRules, testCase.createInputs(FRAME_COUNT));
+    }
+
+    @Test
+    @Tag(STATIONS)
+    void bothSwitchesCarryStationTrafficAlikeAndReportItsRules() throws IOException {
+        StationCase testCase = new StationCase(STATION_NETWORK);
+        DrivenSwitch software = compareSwitches(testCase::putRules, testCase.createInputs());
+
+        for (DrivenSwitch target : List.of(software, bridge)) {
+            target.sentMessages.clear();
+            startTerm(target, 2, testCase::putRules);
+            assertThat(target.sentMessages)
+                    .extracting(OFMessage::getType)
+                    .doesNotContain(OFType.FLOW_MOD, OFType.METER_MOD);
+        }
+        DataPlane.SwitchRules rules = bridge.readRules.get();
+        assertThat(rules.ingresses())
+                .hasSize(testCase.getFlowCount())
+                .hasSameElementsAs(software.readRules.get().ingresses());
+        assertThat(rules.streams())
+                .isNotEmpty()
+                .hasSameElementsAs(software.readRules.get().streams());
+    }
+
+    /** Returns the software switch. */
+    private DrivenSwitch compareSwitches(Consumer<DataPlane> putRules, List<Input> inputs) throws IOException {
         List<String> expectedOutputs = new ArrayList<>();
         OpenFlowSwitch device = new OpenFlowSwitch(
                 NETWORK.switches().get(0).datapathId(),
                 SwitchLimits.NONE,
                 (port, frame, nowNs) -> expectedOutputs.add(describeOutput(port.getNumber(), frame.toByteArray())));
-        SwitchLayout.fromInventory(INVENTORY).get(0).getPorts().forEach(port -> device.addPort(port, 1_000_000));
-        DrivenSwitch software = new DrivenSwitch(INVENTORY, connectSoftwareSwitch(device));
-        DataPlane softwarePlane = startTerm(software, 1, testCase);
+        SwitchLayout.fromInventory(inventory).get(0).getPorts().forEach(port -> device.addPort(port, 1_000_000));
+        DrivenSwitch software = new DrivenSwitch(inventory, connectSoftwareSwitch(device));
+        DataPlane softwarePlane = startTerm(software, 1, putRules);
         inputs.forEach(input -> device.receiveFrame(
                 device.getPort(input.port()), new Frame(input.frame().clone()), 0));
         readCounters(software, softwarePlane);
 
-        DataPlane bridgePlane = startTerm(bridge, 1, testCase);
+        DataPlane bridgePlane = startTerm(bridge, 1, putRules);
         List<String> outputs = sendToBridge(inputs, expectedOutputs.size());
         // Open vSwitch updates its counters in the background.
         long deadlineNs = System.nanoTime() + DrivenSwitch.TIMEOUT_NS;
@@ -140,10 +180,11 @@ class OvsDifferentialIT {
             readCounters(bridge, bridgePlane);
         } while (!bridge.counters.containsAll(software.counters) && System.nanoTime() < deadlineNs);
 
-        assertThat(expectedOutputs).hasSizeGreaterThan(FRAME_COUNT / 10);
+        assertThat(expectedOutputs).hasSizeGreaterThan(inputs.size() / 10);
         assertThat(outputs).containsExactlyInAnyOrderElementsOf(expectedOutputs);
         assertThat(bridge.receivedFrames).isNotEmpty().containsExactlyInAnyOrderElementsOf(software.receivedFrames);
         assertThat(bridge.counters).containsExactlyInAnyOrderElementsOf(software.counters);
+        return software;
     }
 
     @Test
@@ -193,9 +234,9 @@ class OvsDifferentialIT {
     @Test
     void newLeaderFindsNothingToChange() throws IOException {
         RandomCase testCase = new RandomCase(INVENTORY, 1);
-        startTerm(bridge, 1, testCase);
+        startTerm(bridge, 1, testCase::putRules);
         bridge.sentMessages.clear();
-        startTerm(bridge, 2, testCase);
+        startTerm(bridge, 2, testCase::putRules);
 
         assertThat(bridge.sentMessages)
                 .extracting(OFMessage::getType)
@@ -230,12 +271,12 @@ class OvsDifferentialIT {
     void tsharkFindsNoMalformedMessage() throws IOException {
         assumeTrue(OvsNetwork.isOnPath("tshark"), "Skipped: tshark is not installed");
         RandomCase testCase = new RandomCase(INVENTORY, 1);
-        DataPlane dataPlane = startTerm(bridge, 1, testCase);
+        DataPlane dataPlane = startTerm(bridge, 1, testCase::putRules);
         dataPlane.sendProbe(0, DataPlane.MIN_LABEL, 1);
         dataPlane.sendToNeighbour(0, new byte[] {1});
         sendToBridge(testCase.createInputs(100), 0);
         readCounters(bridge, dataPlane);
-        startTerm(bridge, 2, new RandomCase(INVENTORY, 2));
+        startTerm(bridge, 2, new RandomCase(INVENTORY, 2)::putRules);
 
         Path dump = Files.write(
                 directory.resolve("control.txt"),
@@ -256,9 +297,10 @@ class OvsDifferentialIT {
                 .toList();
     }
 
-    private static DataPlane startTerm(DrivenSwitch target, long term, RandomCase testCase) throws IOException {
+    private static DataPlane startTerm(DrivenSwitch target, long term, Consumer<DataPlane> putRules)
+            throws IOException {
         DataPlane dataPlane = target.openDataPlane();
-        testCase.putRules(dataPlane);
+        putRules.accept(dataPlane);
         dataPlane.start(term, target);
         target.flushChanges(dataPlane);
         target.runUntil(() -> target.status.equals("ready"));
