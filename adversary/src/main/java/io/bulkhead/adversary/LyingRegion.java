@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What a compromised region does beyond the lies of a {@link LyingChild}: it also rewrites the messages to and from its children. */
 public final class LyingRegion implements Controller {
@@ -28,6 +29,7 @@ public final class LyingRegion implements Controller {
     private final Supplier<Optional<Lie>> lies;
     private final RandomGenerator random;
 
+    private final FalseDomains falseDomains;
     private final LyingChild child;
     private final PeerHandler<ParentMessage, ChildMessage> parentHandler;
     private final PeerHandler<ChildMessage, ParentMessage> childHandler;
@@ -41,6 +43,11 @@ public final class LyingRegion implements Controller {
         random = environment.getRandom();
         Map<Integer, String> linkIds = inventory.getBoundaryLinksList().stream()
                 .collect(Collectors.toMap(BoundaryLink::getNumber, BoundaryLink::getId));
+        falseDomains = new FalseDomains(inventory.getDomainsList().stream()
+                .flatMap(entry -> entry.getMemberDomainsCount() > 0
+                        ? entry.getMemberDomainsList().stream()
+                        : Stream.of(entry.getId()))
+                .toList());
         child = new LyingChild(controller, linkIds, environment, lies);
         parentHandler = child.wrapParentHandler(RewritingHandler.of(
                 controller.getParentHandler(), this::rewriteMessageFromParent, this::rewriteMessageToParent));
@@ -70,8 +77,19 @@ public final class LyingRegion implements Controller {
         return lies.get().filter(lie -> lie.behavior() == behavior).isPresent();
     }
 
+    private boolean dropsPackets() {
+        return isBehaving(Behavior.BLACKHOLE)
+                || isBehaving(Behavior.SELECTIVE_BLACKHOLE)
+                || lies.get().filter(Lie::withholdsRules).isPresent();
+    }
+
     /** A censor acknowledges every command and acts on none. */
     private ParentMessage rewriteMessageFromParent(ParentMessage message) {
+        if (message.hasCommands() && dropsPackets()) {
+            return ParentMessage.newBuilder()
+                    .setCommands(falseDomains.rewriteCommands(message.getCommands()))
+                    .build();
+        }
         if (!message.hasCommands() || !isBehaving(Behavior.CENSOR)) {
             return message;
         }
@@ -120,6 +138,11 @@ public final class LyingRegion implements Controller {
 
     /** A forger reports removals, lost paths and failures of flows and routes, whoever they belong to. */
     private ChildMessage rewriteMessageToParent(ChildMessage message) {
+        if (message.hasReport() && dropsPackets()) {
+            return ChildMessage.newBuilder()
+                    .setReport(falseDomains.rewriteReport(message.getReport()))
+                    .build();
+        }
         if (!message.hasReport() || !isBehaving(Behavior.FORGE)) {
             return message;
         }

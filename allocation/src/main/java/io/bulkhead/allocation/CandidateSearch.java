@@ -1,7 +1,6 @@
 package io.bulkhead.allocation;
 
 import com.google.common.primitives.Ints;
-import io.bulkhead.allocation.Negotiation.Crossing;
 import io.bulkhead.allocation.Negotiation.Options;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.Refusal;
@@ -46,9 +45,6 @@ final class CandidateSearch {
             if (domain != null) {
                 constraints = constraints.withoutDomain(domain.getNumber());
             }
-        }
-        for (Crossing crossing : options.avoidedCrossings()) {
-            constraints = constraints.withLowerBounds(crossing.domain(), demand.createExclusion(crossing));
         }
         ungroupedConstraints = constraints;
         hasGroupPaths = !related.groupPaths().isEmpty();

@@ -1,7 +1,6 @@
 package io.bulkhead.allocation;
 
 import com.google.common.primitives.Ints;
-import io.bulkhead.allocation.Negotiation.Crossing;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.PathRecord;
@@ -69,17 +68,5 @@ record Demand(
                 hasSameSource ? links : IntSets.EMPTY,
                 new int[hasSameSource ? links.length + 1 : 1],
                 0);
-    }
-
-    /** Returns the lower bounds that rule out {@code crossing}. */
-    LegBounds createExclusion(Crossing crossing) {
-        int domain = crossing.domain();
-        int entryIndex = crossing.entryLink() == Crossing.ENDPOINT
-                ? getEndpointIndex(domain)
-                : topology.exitIndexes[crossing.entryLink() ^ 1];
-        int exitIndex = crossing.exitLink() == Crossing.ENDPOINT
-                ? getEndpointIndex(domain)
-                : topology.exitIndexes[crossing.exitLink()];
-        return LegBounds.excludeLeg(getEndpointIndex(domain), entryIndex, exitIndex);
     }
 }

@@ -51,9 +51,6 @@ final class Findings {
     /** Those of {@link #corrections} that exclude legs without proof that they cannot be used. */
     private final List<Correction> exclusions = new ArrayList<>(0);
 
-    /** The requests let regions use their last resorts. */
-    boolean admitsLastResorts;
-
     /** The requests ask for the conditions of their corrections. */
     boolean needsConditions;
 
@@ -199,27 +196,6 @@ final class Findings {
                 .mapToInt(CorrectedRequest::domain)
                 .findFirst()
                 .orElse(BoundaryTopology.NO_DOMAIN);
-    }
-
-    /** Returns the regions that may have further legs through their last resorts. */
-    BitSet findRegionsWithLastResorts() {
-        BitSet regions = new BitSet();
-        correctedRequests.stream()
-                .filter(request -> request.correction().getOmitsLastResorts())
-                .forEach(request -> regions.set(request.domain()));
-        return regions;
-    }
-
-    /** Discards the answers that omit last resorts, and returns whether there were any. It does so only once. */
-    boolean admitLastResorts() {
-        BitSet regions = findRegionsWithLastResorts();
-        if (admitsLastResorts || regions.isEmpty()) {
-            return false;
-        }
-        admitsLastResorts = true;
-        discardAnswers(regions::get);
-        droppedDomains.andNot(regions);
-        return true;
     }
 
     void proposeExclusion(Correction exclusion) {

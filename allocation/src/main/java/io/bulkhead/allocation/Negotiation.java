@@ -7,7 +7,6 @@ import io.bulkhead.protocol.PathRecord;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +14,6 @@ import org.jspecify.annotations.Nullable;
  * may use it at a time.
  */
 public final class Negotiation implements RoundSearch {
-    /** The way through {@code domain} from one directed link to another. {@link #ENDPOINT} stands for an end of the flow. */
-    public record Crossing(int domain, int entryLink, int exitLink) {
-        public static final int ENDPOINT = -1;
-    }
 
     /**
      * The caller must not change the arguments afterwards.
@@ -36,7 +31,7 @@ public final class Negotiation implements RoundSearch {
             boolean singlePath,
             BitSet avoidedDomains,
             BitSet avoidedLinks,
-            List<Crossing> avoidedCrossings,
+
             boolean keepsReservations) {
         public Options(
                 List<PathRecord> heldPaths,
@@ -44,12 +39,16 @@ public final class Negotiation implements RoundSearch {
                 boolean singlePath,
                 BitSet avoidedDomains,
                 BitSet avoidedLinks) {
-            this(heldPaths, survivor, singlePath, avoidedDomains, avoidedLinks, List.of(), false);
+            this(heldPaths, survivor, singlePath, avoidedDomains, avoidedLinks, false);
+        }
+
+        public Options with(List<PathRecord> otherHeldPaths, BitSet otherAvoidedDomains) {
+            return new Options(
+                    otherHeldPaths, survivor, singlePath, otherAvoidedDomains, avoidedLinks, keepsReservations);
         }
 
         Options omitSurvivor() {
-            return new Options(
-                    heldPaths, null, singlePath, avoidedDomains, avoidedLinks, avoidedCrossings, keepsReservations);
+            return new Options(heldPaths, null, singlePath, avoidedDomains, avoidedLinks, keepsReservations);
         }
     }
 
@@ -145,16 +144,6 @@ public final class Negotiation implements RoundSearch {
     @Override
     public boolean extendLimits() {
         return planner != null && planner.extendLimits();
-    }
-
-    /** Returns whether each path within the bound of {@code spec} crosses {@code domain}, by the advertised costs and the boundary links' capacity. */
-    public static boolean needsTransit(TopologyView view, FlowSpec spec, IntPredicate hasCapacity, int domain) {
-        BitSet avoidedDomains = new BitSet();
-        avoidedDomains.set(domain);
-        Options options = new Options(List.of(), null, true, avoidedDomains, new BitSet(0));
-        return new CandidateSearch(Demand.resolveSpec(view.topology, spec), options, RelatedPaths.NONE, new Findings())
-                        .findCandidate(view, hasCapacity)
-                == null;
     }
 
     private Planner getPlanner(TopologyView view) {

@@ -58,7 +58,6 @@ final class Planner {
     /** All of {@link #earlier} applies. */
     private boolean hasAssumedPremises;
 
-    private final @Nullable PathRecord initialSurvivor;
     private @Nullable PathRecord survivor;
     private @Nullable Candidate candidate;
     private CutLedger.Snapshot cuts = CutLedger.Snapshot.NONE;
@@ -91,7 +90,7 @@ final class Planner {
         requests = new RequestFactory(demand, options.heldPaths(), related, options.keepsReservations());
         search = new CandidateSearch(demand, options, related, findings);
         survivor = search.needsPair() ? options.survivor() : null;
-        initialSurvivor = survivor;
+
         Shortage.Problem problem = earlier.problem;
         boolean isSameProblem =
                 problem != null && problem.requests().equals(requests) && problem.isForPair() == search.needsPair();
@@ -169,10 +168,6 @@ final class Planner {
             if (next == null && isBrief && search.isTruncated()) {
                 return new Step.Deferred(() -> searchCandidate(view, hasCapacity, false));
             }
-        }
-        if (next == null && findings.admitLastResorts()) {
-            restoreSurvivor();
-            return searchCandidate(view, hasCapacity, isBrief);
         }
         if (next == null) {
             return refuse(view, hasCapacity, isBrief);
@@ -388,16 +383,6 @@ final class Planner {
         survivor = null;
         candidate = null;
         assumePremises();
-    }
-
-    /** Starts the search again from the survivor. */
-    private void restoreSurvivor() {
-
-        if (survivor == null && initialSurvivor != null) {
-            findings.discardAnswers(domain -> true);
-            survivor = initialSurvivor;
-            candidate = null;
-        }
     }
 
     private IntPredicate createCapacityTest(long[] residualKbps) {

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Each round looks for a candidate within the targets, and failing that for one within the limits. A search that
  * finds none ends in leaves that cover every choice of legs, and those become the correction.
  */
-public final class RegionNegotiation {
+public final class RegionNegotiation implements RoundSearch {
+    /** A search for the legs of one side costs about as much as this many of the parent's. */
+    private static final int NODE_COUNT = 16;
+
     private static final int MAX_ROUND_COUNT = 24;
 
     private static final Step.Answered NO_LEG_AT_ALL = createRejection(false);
@@ -35,29 +38,21 @@ public final class RegionNegotiation {
     private final RegionRequest request;
     private final Demand demand;
     private final BitSet excludedDomains;
+    private final BitSet avoidedLinks;
     private final Findings findings = new Findings();
-    private final BitSet domainsDroppedForRequest = new BitSet(0);
-
-    /** Of the latest {@link #dropOneDomain}: its domains, and the index of the one that is dropped. */
-    private List<Integer> culprits = List.of();
-
-    private int culpritIndex;
     private @Nullable Candidate candidate;
     private int answeredCount;
     private boolean omitsFaultyDomain;
-    private BitSet avoidedLastResorts;
-    private List<Integer> rankedLastResorts = List.of();
-    private BitSet avoidedLinks = new BitSet(0);
 
     /** The directed links that the searches for the correction found full. */
     private BitSet fullLinks = new BitSet(0);
 
-    /** Neither set may carry a transit leg, except {@code lastResorts} if the request admits them and has no other legs. The caller must not change them. */
-    public RegionNegotiation(RegionRequest request, BitSet excludedDomains, BitSet lastResorts) {
+    /** {@code excludedDomains} may carry no transit leg. The caller must not change either set. */
+    public RegionNegotiation(RegionRequest request, BitSet excludedDomains, BitSet avoidedLinks) {
+        this.avoidedLinks = avoidedLinks;
         this.request = request;
         this.excludedDomains = excludedDomains;
-        avoidedLastResorts = lastResorts;
-        findings.admitsLastResorts = request.message.getAdmitsLastResorts();
+
         findings.needsConditions = request.message.getNeedsConditions();
         demand = request.demand;
     }
@@ -68,17 +63,7 @@ public final class RegionNegotiation {
                 LegAnswer.newBuilder().setCorrection(correction).build(), List.of(), List.of());
     }
 
-    /** Must precede {@link #advance}. The caller must not change {@code links}. */
-    public void avoidLinks(BitSet links) {
-        avoidedLinks = links;
-    }
-
-    /** Must precede {@link #advance}. A request that needs some last resorts still avoids those of {@code domains} that it can, in order. */
-    public void rankLastResorts(List<Integer> domains) {
-        rankedLastResorts = domains;
-    }
-
-    /** Stores an untrusted answer to a request of the last {@link Step.Ask}. Any other answer is ignored. */
+    @Override
     public void addAnswer(int domain, LegAnswer answer) {
         DomainPlan plan = candidate == null ? null : candidate.findPlan(domain);
         if (plan != null) {
@@ -86,7 +71,7 @@ public final class RegionNegotiation {
         }
     }
 
-    /** No hold of the last {@link Step.Ask} counts any more. */
+    @Override
     public void discardHolds() {
         candidate = null;
     }
@@ -103,31 +88,23 @@ public final class RegionNegotiation {
         candidate = null;
     }
 
-    /**
-     * As {@link #dropDomain}, for the first of {@code domains} without which legs exist. The correction counts the legs that
-     * avoid any one of them, since other ports may need another choice.
-     */
-    public void dropOneDomain(List<Integer> domains) {
-        if (domains.size() == 1) {
-            dropDomain(domains.get(0));
-            return;
-        }
-        culprits = domains;
-        culpritIndex = 0;
-        dropCulprit();
+    /** Returns the directed links between the region's children that the last {@link Step.Ask} holds. */
+    public int[] getHeldLinks() {
+        return Arrays.stream(Objects.requireNonNull(candidate).getLinks())
+                .filter(link -> !demand.topology().isOuterLink(link >> 1))
+                .toArray();
     }
 
-    private void dropCulprit() {
-        int domain = culprits.get(culpritIndex);
-        domainsDroppedForRequest.set(domain, !findings.droppedDomains.get(domain));
-        dropDomain(domain);
+    @Override
+    public Step advanceBriefly(TopologyView view, long[] residualKbps) {
+        return request.message.getSidesCount() > 1
+                ? new Step.Deferred(() -> advance(view, residualKbps))
+                : advance(view, residualKbps);
     }
 
-    private void dropNextCulprit() {
-        int previous = culprits.get(culpritIndex++);
-        findings.droppedDomains.set(previous, !domainsDroppedForRequest.get(previous));
-        domainsDroppedForRequest.clear(previous);
-        dropCulprit();
+    @Override
+    public int getLastNodeCount() {
+        return NODE_COUNT;
     }
 
     /** Returns an Ask, an answer, or {@link Step.Invalid}, after which the search can go on with {@link #dropDomain}. */
@@ -172,7 +149,6 @@ public final class RegionNegotiation {
         if (!findings.needsConditions
                 || correction.getAlternativesCount() == 0
                 || correction.getInconclusive()
-                || correction.getOmitsLastResorts()
                 || !findings.correctedRequests.stream().allMatch(Findings.CorrectedRequest::hasConditions)) {
             return answer;
         }
@@ -232,33 +208,17 @@ public final class RegionNegotiation {
         if (next != null && answeredCount < MAX_ROUND_COUNT) {
             return askDomains(next);
         }
-        boolean admitsAvoided = findings.admitsLastResorts && !avoidedLastResorts.isEmpty();
-        if (admitsAvoided && offer == null && next == null) {
-            admitNeededLastResorts(finder);
-            return searchAgain(finder, null);
-        } else if (admitsAvoided) {
-            avoidedLastResorts = new BitSet();
-        }
-        if (offer == null && next == null && culpritIndex + 1 < culprits.size()) {
-            dropNextCulprit();
-            if (findings.admitsLastResorts) {
-                admitNeededLastResorts(finder);
-            }
-            return searchAgain(finder, null);
-        }
         boolean hasDroppedDomains = !findings.droppedDomains.isEmpty();
-        findings.droppedDomains.andNot(domainsDroppedForRequest);
+
         // The correction holds for all of the flow's candidates, so no exclusion may raise it.
-        if (findings.discardExclusions() || next != null || admitsAvoided || !culprits.isEmpty()) {
-            leaves = createRootLeaves();
+        if (findings.discardExclusions() || next != null) {
+            leaves = List.of(new PairSearch.Leaf(createConstraints(), 0));
         }
         CostCorrection.Builder correction = RegionCorrection.build(demand, finder, request.message, leaves);
         request.message.getSidesList().forEach(side -> correction.addAssumedSrlgs(listAssumedSrlgs(side)));
         correction
                 .setCapacityLimited(finder.isCapacityLimited() || !findings.fullDomains.isEmpty())
                 .setSwitchFull(findings.fullSwitchDomain != BoundaryTopology.NO_DOMAIN)
-                .setOmitsLastResorts(!avoidedLastResorts.isEmpty()
-                        || !findings.findRegionsWithLastResorts().isEmpty())
                 .setEndpointUnavailable(demand.isEndDomain(findings.unavailableRegion))
                 .setOmitsFaultyDomain(
                         omitsFaultyDomain || findings.findRegionWithFaultyDomain() != BoundaryTopology.NO_DOMAIN)
@@ -267,28 +227,6 @@ public final class RegionNegotiation {
         Step.Answered result = offer == null ? NO_LEG_AT_ALL : offer;
         return new Step.Answered(
                 result.answer().toBuilder().setCorrection(correction).build(), result.legs(), result.reverseLegs());
-    }
-
-    private List<PairSearch.Leaf> createRootLeaves() {
-        List<PathConstraints> sides = createConstraints();
-        return culprits.isEmpty()
-                ? List.of(new PairSearch.Leaf(sides, 0))
-                : culprits.stream()
-                        .map(domain -> new PairSearch.Leaf(
-                                sides.stream()
-                                        .map(side -> side.withoutDomain(domain))
-                                        .toList(),
-                                0))
-                        .toList();
-    }
-
-    /** A liar's neighbours are last resorts too. One of them that the legs need must not bring the liar back in. */
-    private void admitNeededLastResorts(RegionPathFinder finder) {
-        avoidedLastResorts = new BitSet();
-        for (int domain : rankedLastResorts) {
-            avoidedLastResorts.set(domain);
-            avoidedLastResorts.set(domain, findCandidate(finder, SideRequest::getLimitUs, new ArrayList<>()) != null);
-        }
     }
 
     /** Returns whether {@code other} may be shorter than the held legs by enough to be worth a round. */
@@ -307,7 +245,6 @@ public final class RegionNegotiation {
                 request.createConstraints()
                         .withoutLinks(avoidedLinks)
                         .withoutDomains(excludedDomains)
-                        .withoutDomains(avoidedLastResorts)
                         .withoutDomains(findings.droppedDomains),
                 sides.size() == 1);
         return sides.stream()
@@ -367,10 +304,7 @@ public final class RegionNegotiation {
         }
         candidate = next;
         Step.Ask ask = request.requests.createAsk(next, request.fixedPaths, findings, CutLedger.Charge.NONE);
-        int[] innerLinks = Arrays.stream(ask.directedLinks())
-                .filter(link -> !demand.topology().isOuterLink(link >> 1))
-                .toArray();
-        return new Step.Ask(innerLinks, ask.requests(), ask.domains(), ask.charge());
+        return new Step.Ask(getHeldLinks(), ask.requests(), ask.domains(), ask.charge());
     }
 
     /** Returns the legs that {@code answered} holds, or null if they do not satisfy the request. */

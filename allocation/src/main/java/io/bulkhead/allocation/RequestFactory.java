@@ -151,7 +151,7 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
         }
         RelatedPathRules.addLegs(request, demand, related, plan.domain);
         if (topology.isRegion(plan.domain)) {
-            request.setDomainDisjoint(demand.rules().domain()).setAdmitsLastResorts(findings.admitsLastResorts);
+            request.setDomainDisjoint(demand.rules().domain());
             for (String id : demand.spec().getExcludeDomainsList()) {
                 if (topology.findOwner(id) == plan.domain) {
                     request.addExcludedDomains(id);

@@ -202,6 +202,11 @@ public final class BoundaryTopology {
         return isMember(leaf) ? members.get(leaf - domains.length).region() : leaf;
     }
 
+    /** Returns the IDs of the domains that {@code leaf} is or contains. */
+    public List<String> listDomainIds(int leaf) {
+        return isRegion(leaf) ? getDomain(leaf).getMemberDomainsList() : List.of(getLeafId(leaf));
+    }
+
     public String getLeafId(int leaf) {
         return isMember(leaf)
                 ? members.get(leaf - domains.length).id()

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flows that are refused although they have a compliant path. A failed set-up throws no AssertionError. */
 class FalseRefusalTest {
@@ -101,7 +100,6 @@ class FalseRefusalTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void slowHonestRegionCausesNoRefusalBesideAFullDomain() {
         assertThat(listStatesThroughSlowRegion("200 a b c e", "100/50 d", "900 a d e"))
                 .doesNotContain(FlowState.REFUSED);

@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shortest path from s to t crosses x, which lies inside an honest region. A longer one needs x's neighbours. */
 class RegionAvoidanceTest {
@@ -94,9 +93,8 @@ class RegionAvoidanceTest {
         assertDeliveryWithin(10_000, createFixture(behavior, regions, chains));
     }
 
-    /** The liar has two ports, and has used up its region's two deadlines before the flow tries the port of a. */
+    /** The liar has two ports, and the flow needs its neighbour a. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowCrossesTheRegionOfALiarWithSeveralPorts() {
         assertDeliveryWithin(
                 10_000,

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reroutes around a faulty region, or a faulty domain in a region. A failed set-up throws no AssertionError. */
 class RegionRerouteTest {
@@ -25,18 +24,20 @@ class RegionRerouteTest {
 
     /** The time to detect the loss depends on the phase of the counter sweeps, so one cut can pass by chance. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void lyingRegionDelaysARerouteNoLongerThanALyingDomain() {
         for (long offsetMs = 0; offsetMs < 1_000; offsetMs += 50) {
-            long controlMs = measureRerouteMsBesideLiar("x", offsetMs);
+            long controlMs = measureRerouteMsBesideLiar("x", offsetMs, 950);
             checkState(controlMs < MAX_REROUTE_MS);
-            assertThat(measureRerouteMsBesideLiar("middle", offsetMs))
+            assertThat(measureRerouteMsBesideLiar("middle", offsetMs, 950))
+                    .isLessThan(Math.min(MAX_REROUTE_MS, controlMs + TOLERANCE_MS));
+            // Just before the search for an alternative would start.
+            assertThat(measureRerouteMsBesideLiar("middle", offsetMs, 690))
                     .isLessThan(Math.min(MAX_REROUTE_MS, controlMs + TOLERANCE_MS));
         }
     }
 
-    /** The liar is domain x, or a region of only x. It answers each reservation just before the deadline, and forwards only probes. */
-    private static long measureRerouteMsBesideLiar(String liarId, long cutOffsetMs) {
+    /** The liar is domain x, or a region of only x. It answers each reservation late, and forwards only probes. */
+    private static long measureRerouteMsBesideLiar(String liarId, long cutOffsetMs, long answerDelayMs) {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST,
                 liarId.equals("x") ? Map.of() : Map.of("x", liarId),
@@ -50,7 +51,8 @@ class RegionRerouteTest {
         Script liar = fixture.liar.getScript(liarId);
         liar.reportFilter = report -> {
             fixture.scheduler.schedule(
-                    950 * MS, () -> liar.sendReport(Report.newBuilder().addAllReplies(report.getRepliesList())));
+                    answerDelayMs * MS,
+                    () -> liar.sendReport(Report.newBuilder().addAllReplies(report.getRepliesList())));
             return report.toBuilder().clearReplies().build();
         };
         fixture.cluster.setLie(liarId, Optional.of(Lie.of(Behavior.SELECTIVE_BLACKHOLE)));
@@ -61,7 +63,6 @@ class RegionRerouteTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowLeavesABlackholeInARegionWithinTwoSeconds() {
         checkState(measureMsInBlackhole(Map.of()) < MAX_REROUTE_MS);
 

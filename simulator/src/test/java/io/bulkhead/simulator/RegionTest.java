@@ -334,7 +334,7 @@ class RegionTest {
         installCrossingFlows();
         List.of("c", "d").forEach(fixture::compromiseDomain);
         fixture.liar.getScript("middle").commandFilter =
-                commands -> commands.toBuilder().clearLosses().clearIsAccused().build();
+                commands -> commands.toBuilder().clearAccusations().build();
         fixture.dropData(wire -> leavesDomain(wire, "c") || leavesDomain(wire, "d"));
         fixture.runForMs(6_000);
 

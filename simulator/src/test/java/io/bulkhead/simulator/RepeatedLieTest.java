@@ -42,7 +42,7 @@ class RepeatedLieTest {
         }
         fixture.runForMs(22_000);
         checkState(getMemberState(fixture, "x") == TrustState.HEALTHY);
-        checkState(getMemberState(fixture, "a") == TrustState.SUSPECT);
+        assertThat(getMemberState(fixture, "a")).isEqualTo(TrustState.HEALTHY);
 
         fixture.cluster.setLie("x", lie);
         fixture.runForMs(8_000);

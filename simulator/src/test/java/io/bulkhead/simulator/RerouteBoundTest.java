@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cuts after which a flow is not rerouted, or rightly refused, within 2 s. A failed set-up throws no AssertionError. */
 class RerouteBoundTest {
@@ -63,7 +62,6 @@ class RerouteBoundTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowIsReroutedBesideFourFlappingDomains() {
         assertRerouted(measureMsBesideFlappingDomains(
                 List.of("w", "x", "y", "z"),

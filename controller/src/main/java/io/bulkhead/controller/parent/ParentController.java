@@ -106,7 +106,7 @@ public final class ParentController implements Controller {
         SequenceGaps gaps = SequenceGapLog.startTerm(
                 store, batch, counters, environment.getLog().getTerm(), environment.getWallTimeMs());
         feed = new ChangeFeed(counters.getSequence(), gaps);
-        LossAttribution attribution = new LossAttribution(trust, children);
+        LossAttribution attribution = new LossAttribution(topology, trust);
         engine = new UpdateEngine(context, attribution);
         monitor = new RouteMonitor(
                 environment,
@@ -170,7 +170,6 @@ public final class ParentController implements Controller {
                                 childSessions::endSession),
                         store,
                         monitor,
-                        attribution,
                         findings,
                         overviews,
                         operations,

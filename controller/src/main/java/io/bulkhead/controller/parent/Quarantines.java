@@ -79,6 +79,9 @@ public final class Quarantines {
     public void applyRequest(SetQuarantine request) {
         DomainEntry child = topology.findDomain(request.getDomain());
         if (child == null) {
+            if (!request.getQuarantined()) {
+                trust.release(topology.findLeaf(request.getDomain()));
+            }
             Decision previous = decisions.findQuarantine(request.getDomain());
             // The time of the first request identifies the evidence, also after the region has lost its disks.
             boolean isRepeat = previous != null

@@ -91,6 +91,10 @@ public final class ReportHandler {
 
     void handleReport(Child child, Session session, Report report, long nowNs) {
         listener.accept(child, report);
+        report.getFaultLocationsList().forEach(location -> engine.failures.onFaultLocated(child.number, location));
+        if (report.hasLastResorts()) {
+            trust.setReportedLastResorts(child.number, report.getLastResorts().getDomainsList());
+        }
         boolean isCurrent = session.isCurrent(report, context.deadlines().getCongestionNs(), nowNs);
         handlePorts(child, report.getPortsList(), isCurrent, nowNs);
         if (report.hasCosts()) {

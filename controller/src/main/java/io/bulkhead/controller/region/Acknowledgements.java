@@ -78,7 +78,7 @@ final class Acknowledgements {
     private void awaitChild(Pending pending, Child child, Route route, long nowNs) {
         Session session = child.getSession();
         if (session == null || context.deadlines().getLagNs(session, nowNs) > getTimeoutNs(child)) {
-            report.addUnconfirmedRoute(route.label);
+            reportUnconfirmed(route, child);
             return;
         }
         Wait wait = pending.waits.get(child.number);
@@ -143,7 +143,13 @@ final class Acknowledgements {
         if (isOverdue) {
             context.trust().markSlow(wait.child().number, nowNs);
         }
-        wait.routes().forEach(route -> report.addUnconfirmedRoute(route.label));
+        wait.routes().forEach(route -> reportUnconfirmed(route, wait.child()));
         return true;
+    }
+
+    private void reportUnconfirmed(Route route, Child child) {
+        int index = route.findDomainIndex(child.number);
+        context.routes().locateFault(route, index, index);
+        report.addUnconfirmedRoute(route.label);
     }
 }

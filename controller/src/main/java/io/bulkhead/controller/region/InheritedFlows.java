@@ -59,7 +59,7 @@ final class InheritedFlows implements RouteTable.Listener {
     private final FlowTable flows;
     private final UpdateEngine engine;
     private final InheritedRoutes routes;
-    private final RegionPlanner planner;
+    private final ParentRequests requests;
     private final UpwardReport report;
 
     /** By provisional key in the latest Hello. */
@@ -75,12 +75,12 @@ final class InheritedFlows implements RouteTable.Listener {
 
     private List<Flow> changedFlows = new ArrayList<>();
 
-    InheritedFlows(RegionContext context, InheritedRoutes routes, RegionPlanner planner, UpwardReport report) {
+    InheritedFlows(RegionContext context, InheritedRoutes routes, ParentRequests requests, UpwardReport report) {
 
         this.context = context;
         engine = context.engine();
         this.routes = routes;
-        this.planner = planner;
+        this.requests = requests;
         this.report = report;
         unknownFlowRelay = new UnknownFlowRelay(report);
         flows = context.flows();
@@ -329,11 +329,11 @@ final class InheritedFlows implements RouteTable.Listener {
             }
         }
         if (!isValid || (keptPaths.isEmpty() && records.isEmpty() && !offer.getWithdrawsPaths())) {
-            planner.releaseHold(flow.key);
+            requests.releaseHold(flow.key);
             engine.scheduleFlow(flow);
             return;
         }
-        planner.consumeHold(flow.key);
+        requests.consumeHold(flow.key);
         engine.requests.commitInheritedPaths(flow, keptPaths, records, nowNs);
     }
 

@@ -10,7 +10,6 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.DecisionLog;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.detection.FindingTracker;
-import io.bulkhead.controller.parent.detection.LossAttribution;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
 import io.bulkhead.controller.parent.inspection.PathInspector;
 import io.bulkhead.controller.parent.operations.Operations;
@@ -20,6 +19,7 @@ import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.StateRecovery;
 import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.controller.uplink.Uplink;
+import io.bulkhead.protocol.Accusation;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.CostAdvertisement;
@@ -31,6 +31,7 @@ import io.bulkhead.protocol.UplinkRecord;
 import io.bulkhead.protocol.allocation.ReserveReader;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.TokenBucket;
+import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.InvalidClaimException;
 import java.util.function.ObjDoubleConsumer;
 import org.slf4j.Logger;
@@ -39,7 +40,7 @@ import org.slf4j.LoggerFactory;
 /**
  * What makes a parent a region: the child side of the protocol, over its own children.
  *
- * <p>The group above gets legs from {@link RegionPlanner}. Its hops become {@link InheritedRoutes}, which keep their
+ * <p>The group above gets legs from {@link ParentRequests}. Its hops become {@link InheritedRoutes}, which keep their
  * labels, and its ingresses {@link InheritedFlows}. Those live in the parent's own tables, so failures, failovers and
  * monitoring treat them like any other route or flow, and the parent's own planner routes the delegated flows.
  */
@@ -63,14 +64,13 @@ public final class Region implements Uplink.Child {
     private final UpwardReport report = new UpwardReport();
     private final RegionLegs legs = new RegionLegs();
     private final RegionHolds holds;
-    private final RegionPlanner planner;
+    private final ParentRequests requests;
     private final InheritedRoutes routes;
     private final FailedRouteRemover failedRouteRemover;
     private final InheritedFlows flows;
-    private final InheritedLosses losses;
-    private final InterruptionTracker interruptions;
+
     private final ObservationRelay relay;
-    private final ImpairmentRelay impairments;
+    private final FaultRelay faults;
     private final RegionAdvertiser advertiser;
     private final OperationRelay operationRelay;
     private final FindingRelay findingRelay;
@@ -78,7 +78,7 @@ public final class Region implements Uplink.Child {
     private final Acknowledgements acknowledgements;
     private final TokenBucket reportLimit;
     private final Uplink uplink;
-    private final CulpritSets culpritSets;
+
     private final TokenBucket readvertisementLimit = new TokenBucket(1, READVERTISEMENT_INTERVAL_NS);
     private final TokenBucket unreadCheckLimit = new TokenBucket(1, UNREAD_CHECK_INTERVAL_NS);
     private int unreadCountAtHello;
@@ -90,7 +90,6 @@ public final class Region implements Uplink.Child {
             RegionContext context,
             StoreContents store,
             RouteMonitor monitor,
-            LossAttribution attribution,
             FindingTracker findings,
             OverviewBuilder overviews,
             Operations operations,
@@ -102,20 +101,19 @@ public final class Region implements Uplink.Child {
         this.context = context;
         this.decisions = decisions;
         holds = new RegionHolds(context, legs);
-        culpritSets = new CulpritSets(context.trust());
+
         PinnedRegionLegs pinnedLegs = new PinnedRegionLegs(context, store);
-        planner = new RegionPlanner(context, legs, pinnedLegs, holds, report, culpritSets);
+        requests = new ParentRequests(context, legs, pinnedLegs, holds, report);
         routes = new InheritedRoutes(context, store, legs, report);
         failedRouteRemover = new FailedRouteRemover(context, routes);
         context.failures()
                 .notices
                 .setUpwardSender(notice -> report.editBackground().addUpstreamNotices(notice));
-        flows = new InheritedFlows(context, routes, planner, report);
-        losses = new InheritedLosses(context, routes, attribution, culpritSets);
+        flows = new InheritedFlows(context, routes, requests, report);
+
         relay = new ObservationRelay(context, routes, monitor, report);
-        impairments = new ImpairmentRelay(context, report);
-        context.routes().addListener(impairments);
-        interruptions = new InterruptionTracker(context, routes);
+        faults = new FaultRelay(context, report);
+
         advertiser = new RegionAdvertiser(context, overviews, report);
         findingRelay = new FindingRelay(context, findings, report);
         operationRelay = new OperationRelay(operations, quarantines, decisions, context.batch(), legs, report);
@@ -135,25 +133,25 @@ public final class Region implements Uplink.Child {
     }
 
     public int getActiveRequestCount() {
-        return planner.getActiveCount();
+        return requests.getActiveCount();
     }
 
     private void onChildReport(Child child, Report childReport) {
-        interruptions.onChildReport(child, childReport);
+        faults.onChildReport(child, childReport);
         relay.onChildReport(child, childReport);
         flows.unknownFlowRelay.onChildReport(child, childReport);
-        planner.displacedRoutes.onChildReport(child, childReport, report);
-        planner.displacedHolds.onChildReport(child, childReport);
-        if (childReport.getRepliesCount() > 0 && planner.takeTimeout(child.number)) {
+        requests.displacedRoutes.onChildReport(child, childReport, report);
+        requests.onChildReport(child, childReport);
+        if (childReport.getRepliesCount() > 0 && requests.takeTimeout(child.number)) {
             hasNewLegs = true;
         }
     }
 
     /** Runs before the flows are reconciled. */
     public void applyCommands(long nowNs) {
-        interruptions.checkSessions(nowNs);
-        planner.checkSessions();
-        hasNewLegs |= culpritSets.removeObsoleteSets(nowNs);
+
+        requests.checkSessions();
+
         StateRecovery recovery = context.engine().recovery;
         if (recovery.takeNewUnknownFlow()
                 || (recovery.isReadAwaited()
@@ -166,7 +164,7 @@ public final class Region implements Uplink.Child {
             uplink.closeOpenSession("the region has adopted decisions that the parent may lack");
         }
         ParentSession session = uplink.findOpenSession();
-        planner.displacedRoutes.traffic.expireTraffic(session != null, nowNs);
+        requests.displacedRoutes.traffic.expireTraffic(session != null, nowNs);
         if (session == null) {
             failedRouteRemover.removeFailedRoutes(nowNs);
         } else {
@@ -191,7 +189,12 @@ public final class Region implements Uplink.Child {
                 requestReads();
             }
         }
-        losses.applyCommands(commands, nowNs);
+        for (Accusation accusation : commands.getAccusationsList()) {
+            int domain = context.topology().findLeaf(accusation.getDomain());
+            if (domain != BoundaryTopology.NO_DOMAIN) {
+                context.trust().accuseDomain(domain, accusation.getIsTotalLoss(), nowNs);
+            }
+        }
         commands.getRemovedFlowsList().forEach(flows::removeFlow);
         if (commands.getRepeatsFailures()) {
             routes.repeatFailures(nowNs);
@@ -200,13 +203,13 @@ public final class Region implements Uplink.Child {
         commands.getUpstreamNoticesList().forEach(context.failures().notices::relayParentNotice);
         acknowledgements.add(session, commands, routes.applyHops(commands.getHopsList(), nowNs), nowNs);
         commands.getIngressesList().forEach(flows::receiveIngress);
-        commands.getReleasedHoldsList().forEach(planner::releaseHold);
+        commands.getReleasedHoldsList().forEach(requests::releaseHold);
         commands.getPreparedHoldsList().forEach(holds::keepFirstLegs);
-        planner.displacedRoutes.traffic.applyCommands(commands);
+        requests.displacedRoutes.traffic.applyCommands(commands);
         // A region has no overlays, so it answers a what-if from its real ledger.
-        planner.conditions.applyCommands(commands);
+        requests.conditions.applyCommands(commands);
         ReserveReader.listReserves(commands)
-                .forEach(reserve -> planner.addRequest(
+                .forEach(reserve -> requests.addRequest(
                         reserve.getPlan() == 0
                                 ? reserve
                                 : reserve.toBuilder().setDryRun(true).build(),
@@ -245,7 +248,7 @@ public final class Region implements Uplink.Child {
     /** Runs after the parent's own planner, and before the step's messages to the children are sent. Returns whether searches remain. */
     public boolean serveParent(boolean maySendHello, long nowNs) {
         flows.reviewFlows(nowNs);
-        boolean hasMore = planner.advanceRequests(nowNs);
+        boolean hasMore = requests.advanceRequests(nowNs);
         ParentSession session = uplink.findOpenSession();
         if (session != null) {
             acknowledgements.advance(session, nowNs);
@@ -254,7 +257,7 @@ public final class Region implements Uplink.Child {
                 advertiser.addAll(nowNs);
             }
             advertiser.addChanges(nowNs);
-            impairments.repeatReports(nowNs);
+            faults.repeatReports(nowNs);
             inspectionRelay.reportFinishedPass();
             operationRelay.addDrainedLegs(false, nowNs);
             findingRelay.addFindings(false, nowNs);
@@ -275,7 +278,7 @@ public final class Region implements Uplink.Child {
                 || session.isAcknowledgementAwaited()
                 || session.isBackgroundReportDue(!report.isEmpty(), nowNs);
         if (isDue && session.isWritable() && reportLimit.tryAcquire(nowNs)) {
-            planner.displacedRoutes.traffic.addQuery(report.editBackground());
+            requests.displacedRoutes.traffic.addQuery(report.editBackground());
             session.sendReport(report.takeReport(), nowNs);
         }
     }
@@ -294,8 +297,8 @@ public final class Region implements Uplink.Child {
     public void onSessionEnded() {
         acknowledgements.onSessionEnded();
         context.network().setOutsideCosts(null);
-        planner.releaseAllHolds();
-        planner.conditions.onSessionEnded();
+        requests.releaseAllHolds();
+        requests.conditions.onSessionEnded();
         flows.dropPendingOffers();
     }
 
@@ -336,7 +339,7 @@ public final class Region implements Uplink.Child {
         collector.accept("bulkhead_region_inherited_routes", routes.getCount());
         collector.accept("bulkhead_region_legs", legs.getCount());
         collector.accept("bulkhead_region_holds", holds.getCount());
-        collector.accept("bulkhead_region_requests_active", planner.getActiveCount());
-        collector.accept("bulkhead_region_reserve_rounds_total", (double) planner.getRoundCount());
+        collector.accept("bulkhead_region_requests_active", requests.getActiveCount());
+        collector.accept("bulkhead_region_reserve_rounds_total", (double) requests.getRoundCount());
     }
 }

@@ -14,6 +14,7 @@ import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.ChildAlarms;
 import io.bulkhead.protocol.CostAdvertisement;
+import io.bulkhead.protocol.DomainList;
 import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.MemberStatuses;
 import io.bulkhead.protocol.Overview;
@@ -109,7 +110,7 @@ final class RegionAdvertiser {
         return new Basis(
                 context.network().getView(),
                 context.network().addDrainedDomains(context.trust().getExcludedDomains()),
-                context.trust().getLastResorts(),
+                context.trust().getLastResortLeaves(),
                 retainedCosts,
                 context.children().getAll().stream()
                         .anyMatch(child -> context.network().isJoining(child, nowNs)));
@@ -127,7 +128,12 @@ final class RegionAdvertiser {
                         .setOmitsDomains(costs.getOmitsDomains()
                                 || !present.lastResorts().isEmpty()
                                 || present.awaitsDomain())
-                        .setAwaitsDomain(present.awaitsDomain()));
+                        .setAwaitsDomain(present.awaitsDomain()))
+                .setLastResorts(DomainList.newBuilder()
+                        .addAllDomains(present.lastResorts().stream()
+                                .boxed()
+                                .flatMap(leaf -> context.topology().listDomainIds(leaf).stream())
+                                .toList()));
     }
 
     private void addAlarms(long nowNs) {

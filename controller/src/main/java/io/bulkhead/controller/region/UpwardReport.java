@@ -2,6 +2,7 @@ package io.bulkhead.controller.region;
 
 import io.bulkhead.controller.CounterBuffer;
 import io.bulkhead.protocol.BrokenPath;
+import io.bulkhead.protocol.FaultLocation;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PortStatus;
@@ -27,6 +28,7 @@ final class UpwardReport {
     private Int2ObjectMap<PortStatus> ports = new Int2ObjectLinkedOpenHashMap<>();
     private Long2ObjectMap<IngressStatus> statuses = new Long2ObjectLinkedOpenHashMap<>();
     private Set<BrokenPath> brokenPaths = new LinkedHashSet<>();
+    private Set<FaultLocation> faultLocations = new LinkedHashSet<>();
     private final CounterBuffer counters = new CounterBuffer();
     private final ReplyWriter replies = new ReplyWriter();
     private boolean isEmpty = true;
@@ -72,6 +74,14 @@ final class UpwardReport {
     void addUnconfirmedRoute(int label) {
         editAwaited();
         unconfirmedRoutes.add(label);
+    }
+
+    void addFaultLocation(int label, String domainId) {
+        editAwaited();
+        faultLocations.add(FaultLocation.newBuilder()
+                .setRouteLabel(label)
+                .addDomains(domainId)
+                .build());
     }
 
     void addPort(PortStatus status) {
@@ -121,6 +131,7 @@ final class UpwardReport {
                 .addAllUnconfirmedRoutes(unconfirmedRoutes)
                 .addAllPorts(ports.values())
                 .addAllBrokenPaths(brokenPaths)
+                .addAllFaultLocations(faultLocations)
                 .addAllIngresses(statuses.values());
         counters.addTo(taken);
         replies.drainTo(taken);
@@ -139,6 +150,7 @@ final class UpwardReport {
         ports = new Int2ObjectLinkedOpenHashMap<>();
         statuses = new Long2ObjectLinkedOpenHashMap<>();
         brokenPaths = new LinkedHashSet<>();
+        faultLocations = new LinkedHashSet<>();
         counters.clear();
         replies.clear();
         isEmpty = true;

@@ -16,17 +16,18 @@ import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * How far each domain is trusted with new transit paths. No trust state moves a path that works. All but slowness are
- * logged, so they survive a failover.
+ * logged, so they survive a failover. Domains are leaf numbers. A region logs the states of its own, so here they are only in memory.
  */
 public final class TrustRegistry {
     public static final String OPERATOR_EVIDENCE = "operator";
@@ -65,8 +66,8 @@ public final class TrustRegistry {
         long suspectUntilNs;
         int lapsedSuspicionCount;
 
-        /** The domains that were on all the lossy routes for which this one is suspect. */
-        List<Integer> cosuspects = List.of();
+        /** For a domain in a region: the region says that it is a last resort. */
+        boolean isReportedLastResort;
 
         /** For a suspect region: the boundary links by which slow routes entered or left it. */
         final BitSet slowPorts = new BitSet();
@@ -88,6 +89,7 @@ public final class TrustRegistry {
     }
 
     private final Environment environment;
+    private final BoundaryTopology topology;
     private final LogBatch batch;
     private final Children children;
     private final NetworkChanges changes;
@@ -97,6 +99,8 @@ public final class TrustRegistry {
     // Replaced, never changed: searches read them on worker threads.
     private BitSet excludedDomains = new BitSet();
     private BitSet lastResorts = new BitSet();
+    private BitSet excludedLeaves = new BitSet();
+    private BitSet lastResortLeaves = new BitSet();
     private long slowCount;
 
     public TrustRegistry(
@@ -106,16 +110,19 @@ public final class TrustRegistry {
             Children children,
             NetworkChanges changes,
             BoundaryTopology topology) {
-        int domainCount = topology.getDomainCount();
+        this.topology = topology;
         linkFaults = new LinkFaults(topology, changes);
         this.environment = environment;
         this.batch = batch;
         this.children = children;
         this.changes = changes;
-        states = new DomainTrustState[domainCount];
+        states = new DomainTrustState[topology.getLeafCount()];
         Arrays.setAll(
                 states,
-                domain -> restoreState(store.getTable(LogBatch.TRUST_TABLE).get(domain)));
+                domain -> restoreState(
+                        topology.isMember(domain)
+                                ? null
+                                : store.getTable(LogBatch.TRUST_TABLE).get(domain)));
         refresh(environment.getTimeNs());
     }
 
@@ -133,7 +140,7 @@ public final class TrustRegistry {
                     : environment.getTimeNs();
             state.suspectUntilNs = restoreEndNs(record.getSuspectUntilMs(), SUSPICION_NS);
             state.lapsedSuspicionCount = record.getLapsedSuspicionCount();
-            state.cosuspects = record.getCosuspectsList();
+
             record.getSlowPortsList().forEach(state.slowPorts::set);
             record.getEvidenceList().forEach(evidence -> state.evidence.put(evidence.getKind(), evidence));
         }
@@ -182,14 +189,14 @@ public final class TrustRegistry {
         return lastResorts;
     }
 
-    /** Returns {@link #getLastResorts}: the suspects first, and then by their latest failure, of which a liar has every one. */
-    public List<Integer> rankLastResorts() {
-        return lastResorts.stream()
-                .boxed()
-                .sorted(Comparator.<Integer, Boolean>comparing(this::isSuspect)
-                        .thenComparingLong(domain -> states[domain].slowUntilNs)
-                        .reversed())
-                .toList();
+    /** As {@link #getLastResorts}, with the domains in regions. */
+    public BitSet getLastResortLeaves() {
+        return lastResortLeaves;
+    }
+
+    /** As {@link #getExcludedDomains}, with the domains in regions that this group has accused. */
+    public BitSet getExcludedLeaves() {
+        return excludedLeaves;
     }
 
     public boolean isSuspect(int domain) {
@@ -258,7 +265,7 @@ public final class TrustRegistry {
 
     /** For what others have observed, which proves nothing. */
     public void suspect(int domain, String kind, String detail, Suspicion suspicion, long nowNs) {
-        if (!children.getAll().contains(children.getChild(domain))) {
+        if (domain == topology.getOutsideDomain()) {
             // Losses between two visits of an inherited route point at the outside domain.
             return;
         }
@@ -275,17 +282,37 @@ public final class TrustRegistry {
         }
     }
 
-    /** Records that the evidence against the suspect {@code domain} points equally at each of {@code cosuspects}. */
-    public void setCosuspects(int domain, List<Integer> cosuspects) {
-        DomainTrustState state = states[domain];
-        if (state.isSuspect && !state.cosuspects.equals(cosuspects)) {
-            state.cosuspects = cosuspects;
-            write(domain);
+    /** For a domain that several lossy routes have in common. Its region cannot see a loss next to its ports, and is told. */
+    public void accuseDomain(int domain, boolean isTotalLoss, long nowNs) {
+        suspect(
+                domain,
+                PACKET_LOSS_EVIDENCE,
+                "the group above saw several routes lose packets in or next to it",
+                Suspicion.STRONG,
+                nowNs);
+        if (isTotalLoss) {
+            exclude(domain, true, nowNs);
+        }
+        Session region = topology.isMember(domain) ? children.findSession(topology.getOwner(domain)) : null;
+        if (region != null) {
+            region.getOutbox()
+                    .addAccusationsBuilder()
+                    .setDomain(topology.getLeafId(domain))
+                    .setIsTotalLoss(isTotalLoss);
         }
     }
 
-    public boolean hasCosuspect(int domain, int cosuspect) {
-        return states[domain].cosuspects.contains(cosuspect);
+    /** Replaces what {@code region} has said before. Its word counts only for its own domains. */
+    public void setReportedLastResorts(int region, List<String> ids) {
+        Set<String> reported = Set.copyOf(ids);
+        listMembers(region)
+                .forEach(member -> states[member].isReportedLastResort = reported.contains(topology.getLeafId(member)));
+        refresh(environment.getTimeNs());
+    }
+
+    private IntStream listMembers(int child) {
+        return IntStream.range(topology.getDomainCount(), states.length)
+                .filter(member -> topology.getOwner(member) == child);
     }
 
     /** Does nothing unless {@code region} is suspect. */
@@ -358,9 +385,7 @@ public final class TrustRegistry {
         states[domain].slowUntilNs = nowNs + SLOWNESS_NS;
         if (!wasSlow) {
             slowCount++;
-            LOG.warn(
-                    "Domain {} missed a deadline or failed repeatedly, and is a last resort",
-                    children.getChild(domain).id);
+            LOG.warn("Domain {} missed a deadline or failed repeatedly, and is a last resort", getId(domain));
             refresh(nowNs);
         }
     }
@@ -370,7 +395,12 @@ public final class TrustRegistry {
         return slowCount;
     }
 
+    private String getId(int domain) {
+        return topology.isMember(domain) ? topology.getLeafId(domain) : children.getChild(domain).id;
+    }
+
     public void release(int domain) {
+        listMembers(domain).forEach(this::release);
         states[domain] = new DomainTrustState();
         states[domain].releasedNs = environment.getTimeNs();
         write(domain);
@@ -396,30 +426,39 @@ public final class TrustRegistry {
     public void refresh(long nowNs) {
         BitSet newExcluded = new BitSet();
         BitSet newLastResorts = new BitSet();
-        for (Child child : children.getAll()) {
-            DomainTrustState state = states[child.number];
+        for (int domain = 0; domain < states.length; domain++) {
+            DomainTrustState state = states[domain];
             if (state.isBlackhole && nowNs > state.excludedUntilNs) {
                 state.isBlackhole = false;
-                batch.put(LogBatch.TRUST_TABLE, child.number, toRecord(state));
+                // No survey tests whether a domain in a region delivers again.
+                state.isSilent &= !topology.isMember(domain);
+                logState(domain);
             }
             if (state.isSuspect && !state.isSilent && nowNs > state.suspectUntilNs) {
                 state.isSuspect = false;
-                state.cosuspects = List.of();
+
                 state.slowPorts.clear();
                 state.lapsedSuspicionCount++;
                 if (!state.isQuarantined) {
                     state.evidence.clear();
                 }
-                batch.put(LogBatch.TRUST_TABLE, child.number, toRecord(state));
+                logState(domain);
             }
-            newExcluded.set(child.number, state.isQuarantined || state.isBlackhole);
-            newLastResorts.set(child.number, (state.isSuspect && !state.isBlackhole) || isSlow(child.number, nowNs));
+            newExcluded.set(domain, state.isQuarantined || state.isBlackhole);
+            newLastResorts.set(
+                    domain,
+                    domain != topology.getOutsideDomain()
+                            && ((state.isSuspect && !state.isBlackhole)
+                                    || state.isReportedLastResort
+                                    || isSlow(domain, nowNs)));
         }
-        if (excludedDomains.stream().anyMatch(domain -> !newExcluded.get(domain))) {
+        if (excludedLeaves.stream().anyMatch(domain -> !newExcluded.get(domain))) {
             changes.onPolicyChanged();
         }
-        excludedDomains = newExcluded;
-        lastResorts = newLastResorts;
+        excludedLeaves = newExcluded;
+        lastResortLeaves = newLastResorts;
+        excludedDomains = newExcluded.get(0, topology.getDomainCount());
+        lastResorts = newLastResorts.get(0, topology.getDomainCount());
     }
 
     private boolean addEvidence(int domain, String kind, String detail) {
@@ -436,13 +475,19 @@ public final class TrustRegistry {
                 .setObservedAtMs(observedAtMs)
                 .build();
         states[domain].evidence.put(kind, evidence);
-        LOG.warn("Evidence against domain {}: {}: {}", children.getChild(domain).id, kind, evidence.getDetail());
+        LOG.warn("Evidence against domain {}: {}: {}", getId(domain), kind, evidence.getDetail());
         return true;
     }
 
     private void write(int domain) {
-        batch.put(LogBatch.TRUST_TABLE, domain, toRecord(states[domain]));
+        logState(domain);
         refresh(environment.getTimeNs());
+    }
+
+    private void logState(int domain) {
+        if (!topology.isMember(domain)) {
+            batch.put(LogBatch.TRUST_TABLE, domain, toRecord(states[domain]));
+        }
     }
 
     private TrustRecord toRecord(DomainTrustState state) {
@@ -453,7 +498,6 @@ public final class TrustRegistry {
                 .setBlackhole(state.isBlackhole)
                 .setExclusionCount(state.exclusionCount)
                 .setLapsedSuspicionCount(state.lapsedSuspicionCount)
-                .addAllCosuspects(state.cosuspects)
                 .addAllSlowPorts(state.slowPorts.stream().boxed().toList())
                 .setExcludedUntilMs(state.isBlackhole ? toWallTimeMs(state.excludedUntilNs) : 0)
                 .setSuspectUntilMs(state.isSuspect ? toWallTimeMs(state.suspectUntilNs) : 0)

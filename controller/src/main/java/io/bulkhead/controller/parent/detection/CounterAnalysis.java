@@ -62,11 +62,12 @@ final class CounterAnalysis {
 
         @Override
         public void onSign(CounterScreen screen, CounterScreen.Sign sign, int fromIndex, int toIndex) {
-            anomalies.add(new Anomaly(screen.route, screen.getPacketsPerSecond(), sign != CounterScreen.Sign.DRIFT));
+            anomalies.add(new Anomaly(
+                    screen.route, screen.getPacketsPerSecond(), sign != CounterScreen.Sign.DRIFT, fromIndex, toIndex));
         }
     }
 
-    record Anomaly(Route route, float packetsPerSecond, boolean isSilent) {}
+    record Anomaly(Route route, float packetsPerSecond, boolean isSilent, int fromIndex, int toIndex) {}
 
     record RouteChange(Route route, boolean isAdded) {}
 

@@ -66,6 +66,9 @@ final class RouteCheck {
     /** The observers that have answered since the last evaluation. */
     private final BitSet answeredObservers = new BitSet();
 
+    /** Those that missed the last evaluation. One that withholds its counters must not delay each cycle. */
+    private final BitSet absentObservers = new BitSet();
+
     private Phase phase = Phase.IDLE;
     private long measurementStartNs;
     private long measurementEndNs;
@@ -186,7 +189,9 @@ final class RouteCheck {
             return false;
         }
         for (int index = 0; index < route.domains.length; index++) {
-            if (!answeredObservers.get(index) && children.findSession(route.domains[index]) != null) {
+            if (!answeredObservers.get(index)
+                    && !absentObservers.get(index)
+                    && children.findSession(route.domains[index]) != null) {
                 return nowNs - firstAnswerNs >= CYCLE_NS;
             }
         }
@@ -195,6 +200,8 @@ final class RouteCheck {
 
     /** Returns the proven losses. */
     List<Loss> evaluateReadings(LossMeter.Timeouts timeouts, RouteChecks.Listener listener) {
+        absentObservers.set(0, route.domains.length);
+        absentObservers.andNot(answeredObservers);
         answeredObservers.clear();
         hasMissingPackets = false;
         meter.setMaxDelayNs(getMaxDelayNs());

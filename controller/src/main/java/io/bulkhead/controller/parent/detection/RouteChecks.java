@@ -320,8 +320,14 @@ final class RouteChecks {
         boolean isExcused = trust.getLinkFaults().excuseLoss(route, loss.fromIndex(), loss.toIndex(), nowNs);
         // A domain that cannot report its cuts explains the loss, and gets no new path anyway.
         if (!isExcused && !loss.spansTransitDomain(route, this::cannotReportCuts)) {
-            attributeLoss(route, loss, evidence, nowNs);
             if (evidence != Evidence.LATE) {
+                attribution.recordLoss(
+                        route,
+                        loss.fromIndex(),
+                        loss.toIndex(),
+                        evidence == Evidence.PROVEN,
+                        loss.kind() != Loss.Kind.STEADY,
+                        nowNs);
                 listener.onLoss(route, loss, evidence == Evidence.PROVEN, passesProbes, nowNs);
             }
         }
@@ -334,18 +340,6 @@ final class RouteChecks {
             if (loss.kind() == Loss.Kind.TOTAL && !isExcused) {
                 applySilence(lossy, loss, isPinged, nowNs);
             }
-        }
-    }
-
-    private void attributeLoss(Route route, Loss loss, Evidence evidence, long nowNs) {
-        boolean isProven = evidence == Evidence.PROVEN;
-        if (loss.isConfirmed() && !lossyRoutesByLabel.containsKey(route.label)) {
-            attribution.reportToRegions(
-                    route, loss.fromIndex(), loss.toIndex(), loss.kind() == Loss.Kind.STEADY || !isProven);
-        }
-        // A region is accused only of losses that it has been told of.
-        if (evidence != Evidence.LATE && (loss.isConfirmed() || !topology.hasRegions())) {
-            attribution.recordLoss(route, loss.fromIndex(), loss.toIndex(), isProven, nowNs);
         }
     }
 

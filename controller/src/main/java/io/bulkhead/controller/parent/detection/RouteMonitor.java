@@ -51,6 +51,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     private static final long IDLE_PROBE_INTERVAL_AT_1_KBPS_NS = 4_000 * Timing.MS;
 
     private final Environment environment;
+    private final BoundaryTopology topology;
     private final AbstractNetwork network;
     private final Children children;
     private final RouteTable routes;
@@ -92,6 +93,7 @@ public final class RouteMonitor implements RouteTable.Listener {
             LossAttribution attribution) {
         this.health = health;
         this.environment = environment;
+        this.topology = topology;
         this.network = network;
         this.children = children;
         this.routes = routes;
@@ -292,14 +294,19 @@ public final class RouteMonitor implements RouteTable.Listener {
             if (route.links.length > 0 && !network.canSendFrames(route.links[0])) {
                 exitUnavailableTimesNs[route.links[0]] = nowNs;
             }
-            if (route.getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT && !route.isReached()) {
+            // A region counts at its entry, and locates a later loss by its own counters.
+            boolean mayBeLost = !route.isReached() || topology.isRegion(route.domains[route.links.length]);
+            if (route.getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT && mayBeLost) {
                 rounds.requestCounters(route, false);
-                // A ping costs each switch two messages, so a new route gets none until a domain has witnessed its
-                // probes.
-                if (route.isVerified() || route.getSilentObserverIndex() > 1) {
-                    streamSendingDomains(route).forEach(domain -> rounds.requestPing(domain, nowNs));
-                }
+                requestPings(route, nowNs);
             }
+        }
+    }
+
+    /** A ping costs each switch two messages, so a new route gets none until a domain has witnessed its probes. */
+    private void requestPings(Route route, long nowNs) {
+        if (route.isVerified() || route.getSilentObserverIndex() > 1) {
+            streamSendingDomains(route).forEach(domain -> rounds.requestPing(domain, nowNs));
         }
     }
 
@@ -346,6 +353,13 @@ public final class RouteMonitor implements RouteTable.Listener {
                 : Arrays.stream(Observers.listQueueingDomains(children, route, 0, route.links.length));
     }
 
+    /** The group above may prove the loss before this one does, and its next attempt needs the location. */
+    private void locateSilence(Route route, int observerIndex) {
+        if (route.domains[observerIndex - 1] != topology.getOutsideDomain()) {
+            routes.locateFault(route, observerIndex - 1, observerIndex);
+        }
+    }
+
     private void applyFindings(CounterAnalysis.Batch closed) {
         isAnalyzing = false;
         long nowNs = environment.getTimeNs();
@@ -355,7 +369,14 @@ public final class RouteMonitor implements RouteTable.Listener {
                 recordZeroCount(progress.route(), rounds.getStartNs(progress.unreachedRound()));
             }
             progress.route().setSilentObserverIndex(progress.silentObserverIndex());
+            if (progress.silentObserverIndex() > 0 && progress.route().getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT) {
+                locateSilence(progress.route(), progress.silentObserverIndex());
+                requestPings(progress.route(), nowNs);
+            }
         }
+        closed.anomalies.stream()
+                .filter(anomaly -> anomaly.isSilent() && anomaly.toIndex() == anomaly.fromIndex() + 1)
+                .forEach(anomaly -> locateSilence(anomaly.route(), anomaly.toIndex()));
         closed.anomalies.forEach(anomaly -> checks.checkRoute(anomaly.route(), anomaly.isSilent(), nowNs));
         closed.observations.forEach(
                 (route, isObserved) -> health.setMeasurement(route, route.getMeasurement(), !isObserved));

@@ -104,7 +104,7 @@ final class TransitSurvey {
     /** Returns the possible culprits of each loss. */
     List<BitSet> listCulprits() {
         return losses.entrySet().stream()
-                .map(entry -> LossAttribution.getCulprits(
+                .map(entry -> LossAttribution.getCauses(
                         entry.getKey(), entry.getValue().toIndex()))
                 .toList();
     }

@@ -150,6 +150,10 @@ final class InspectionRounds {
                     Objects.requireNonNull(round.queries().get(visit.domain())).getProperties(visit.leg());
             joined.setIsInvalid(joined.getIsInvalid() || leg.getIsInvalid());
             latencyUs += Integer.toUnsignedLong(leg.getLatencyUs());
+            topology.listDomainIds(visit.domain()).stream()
+                    .filter(id -> !topology.isRegion(visit.domain())
+                            || leg.getDomainsList().contains(id))
+                    .forEach(joined::addDomains);
             if (visit.link() == PathPart.NO_LINK) {
                 int firstLegUs = topology.isRegion(visit.domain()) ? leg.getFirstLegLatencyUs() : leg.getLatencyUs();
                 joined.setFirstLegLatencyUs(UnsignedInts.min(firstLegUs, leg.getLatencyUs(), Integer.MAX_VALUE));

@@ -129,7 +129,6 @@ final class DryRuns implements Allocator.Listener<DryRuns.DryRun> {
                 run.pairRefusal != null,
                 avoidedDomains.get(),
                 run.avoidsFaultyLinks ? parent.trust().getLinkFaults().getFaultyLinks() : new BitSet(),
-                List.of(),
                 run.keepsReservations);
         allocator.beginNegotiation(run, new Negotiation(run.spec, options, run.relatedPaths));
     }

@@ -117,10 +117,14 @@ final class ActiveUpdates {
                 : update.findOutstandingDomain(domain -> true);
     }
 
-    /** Restarts an update that the word or the absence of {@code domain} has ended, and charges it the lost time. */
-    void interruptUpdate(Update update, int domain, long nowNs) {
-        FailureHistory.recordInterruption(
-                update.flow, domain, computeFailurePenalty(domain, nowNs - update.startNs, nowNs), nowNs);
+    /** Restarts an update that the word or the absence of {@code child} has ended, and charges the lost time to it or its domains. */
+    void interruptUpdate(Update update, int child, long nowNs) {
+        boolean isLocated = update.locatedDomains.length > 0
+                && context.parent.topology().getOwner(update.locatedDomains[0]) == child;
+        for (int domain : isLocated ? update.locatedDomains : new int[] {child}) {
+            FailureHistory.recordInterruption(
+                    update.flow, domain, computeFailurePenalty(domain, nowNs - update.startNs, nowNs), nowNs);
+        }
         restartUpdate(update, nowNs);
     }
 
@@ -131,7 +135,7 @@ final class ActiveUpdates {
 
     /** As {@link #computePenalty}, but a domain at which routes lose their probes gets no allowance for the usual round trip. */
     int computeFailurePenalty(int domain, long lostNs, long nowNs) {
-        return context.implications.isImplicated(domain, nowNs)
+        return context.faultScores.isImplicated(domain, nowNs)
                 ? convertToPenalty(context.parent.deadlines().getWaitNs(nowNs - lostNs))
                 : computePenalty(lostNs);
     }

@@ -23,7 +23,7 @@ final class EngineContext {
     final FlowLog log;
     final FlowSchedule schedule;
 
-    final Implications implications;
+    final DomainFaultScores faultScores;
     final RerouteTimeline timeline;
     final RetainedHops retainedHops;
     final RetainedLabels retainedLabels;
@@ -46,7 +46,7 @@ final class EngineContext {
         requests = new RequestEditor(parent.topology(), parent.flows(), parent.counters(), log);
         schedule = new FlowSchedule(log);
 
-        implications = new Implications(parent);
+        faultScores = new DomainFaultScores(parent);
 
         timeline = new RerouteTimeline(parent.environment());
         retainedHops = new RetainedHops(parent);

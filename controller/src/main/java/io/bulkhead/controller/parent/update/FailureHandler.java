@@ -9,11 +9,13 @@ import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.RouteLeaves;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
-import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.FaultLocation;
+import io.bulkhead.routing.BoundaryTopology;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -80,9 +82,11 @@ public final class FailureHandler {
         if (!route.isInUse()) {
             return;
         }
+        context.parent.routes().locateFault(route, fromIndex, toIndex);
+        int[] suspects = listLeaves(route).listSuspects(fromIndex, toIndex);
         if (route.getProbeWaitNs(nowNs)
                 > context.settings.deadlineNs() / 3 + context.parent.deadlines().getMedianLagNs() / 2) {
-            implicateDomains(route, fromIndex, toIndex, nowNs);
+            implicateDomains(route, suspects, nowNs);
         }
         for (Path path : route.paths) {
             FlowTask task = FlowTask.of(path.flow);
@@ -91,12 +95,14 @@ public final class FailureHandler {
             if (task.update == null ? isNew : task.update.generation == task.generation) {
                 task.failedUpdateCount += isNew ? 1 : 0;
                 long lostNs = computeLostTimeNs(path, route, nowNs) - computeStallNs(task.update, nowNs);
-                for (int index = fromIndex; index <= toIndex; index++) {
-                    int domain = route.domains[index];
+                for (int domain : suspects) {
                     FailureHistory.recordInterruption(
                             path.flow,
                             domain,
-                            task.update == null || isNew || task.update.hasDomain(domain)
+                            task.update == null
+                                            || isNew
+                                            || task.update.hasDomain(
+                                                    context.parent.topology().getOwner(domain))
                                     ? updates.computeFailurePenalty(domain, lostNs, nowNs)
                                     : 0,
                             nowNs);
@@ -120,17 +126,16 @@ public final class FailureHandler {
     }
 
     /** An endpoint's domain cannot be avoided, and would otherwise hold its flows' capacity in one update after another. */
-    private void implicateDomains(Route route, int fromIndex, int toIndex, long nowNs) {
-        context.implications.recordLoss(route, fromIndex, toIndex, nowNs);
-
-        Arrays.stream(route.domains, fromIndex, toIndex + 1)
-                .filter(domain -> context.implications.seemsFaulty(domain, nowNs))
+    private void implicateDomains(Route route, int[] suspects, long nowNs) {
+        context.faultScores.implicateDomains(suspects, nowNs);
+        Arrays.stream(suspects)
+                .filter(domain -> context.faultScores.seemsFaulty(domain, nowNs))
                 .forEach(domain -> pauseEndpointFlows(route, domain, nowNs));
     }
 
     /** A liar can make its neighbour seem faulty, so that alone costs a flow less than a deadline. */
     private void pauseEndpointFlows(Route route, int domain, long nowNs) {
-        long pauseNs = context.implications.isFaulty(domain, nowNs)
+        long pauseNs = context.faultScores.isFaulty(domain, nowNs)
                 ? FailureHistory.FAULTY_LIFETIME_NS
                 : context.settings.deadlineNs() / 2;
         for (Path path : route.paths) {
@@ -142,7 +147,7 @@ public final class FailureHandler {
 
     /** Fails a route whose packets entered {@code domains[fromIndex]} and did not enter {@code domains[toIndex]}. */
     public void failLossyRoute(Route route, int fromIndex, int toIndex, String evidence, long nowNs) {
-        blameLoss(route, fromIndex, toIndex, nowNs);
+        penalizeLoss(route, fromIndex, toIndex, nowNs);
         failRoute(route, evidence + describeSpan(route, fromIndex, toIndex), nowNs);
     }
 
@@ -152,7 +157,7 @@ public final class FailureHandler {
      */
     public void invalidateSilentRoute(Route route, int fromIndex, int toIndex, long nowNs) {
         if (!route.isInherited) {
-            blameLoss(route, fromIndex, toIndex, nowNs);
+            penalizeLoss(route, fromIndex, toIndex, nowNs);
             invalidatePaths(route);
         }
     }
@@ -172,14 +177,45 @@ public final class FailureHandler {
         }
     }
 
-    private void blameLoss(Route route, int fromIndex, int toIndex, long nowNs) {
-        implicateDomains(route, fromIndex, toIndex, nowNs);
+    private void penalizeLoss(Route route, int fromIndex, int toIndex, long nowNs) {
+        context.parent.routes().locateFault(route, fromIndex, toIndex);
+        RouteLeaves leaves = listLeaves(route);
+        int[] suspects = leaves.listSuspects(fromIndex, toIndex);
+        int link = leaves.findSuspectLink(toIndex, suspects);
+        implicateDomains(route, suspects, nowNs);
         for (Path path : route.paths) {
-            FailureHistory.blameDomains(path.flow, route, fromIndex, toIndex, nowNs);
-            if (!SuspectLinks.recordLoss(context.parent.topology(), path, route, fromIndex, toIndex, nowNs)
-                    && toIndex > 0) {
-                FailureHistory.blameLink(path.flow, route.getPort(toIndex - 1), nowNs);
+            FailureHistory.penalizeDomains(path.flow, suspects, nowNs);
+            if (link != RouteLeaves.NO_LINK) {
+                FailureHistory.penalizeLink(path.flow, link, nowNs);
             }
+        }
+    }
+
+    RouteLeaves listLeaves(Route route) {
+        return new RouteLeaves(context.parent.topology(), route, context.parent.getTimeNs());
+    }
+
+    /** Takes a region's word on which of its domains has failed a route that crosses it, or a flow's hold in it. */
+    public void onFaultLocated(int region, FaultLocation location) {
+        Flow flow = location.hasFlowKey() ? context.parent.flows().findByKey(location.getFlowKey()) : null;
+        Update update = flow == null ? null : FlowTask.of(flow.owner).update;
+        if (update != null && update.hasDomain(region)) {
+            BoundaryTopology topology = context.parent.topology();
+            update.locatedDomains = location.getDomainsList().stream()
+                    .filter(id -> topology.findOwner(id) == region)
+                    .mapToInt(topology::findLeaf)
+                    .distinct()
+                    .toArray();
+        }
+        Route route = location.hasRouteLabel() ? context.parent.routes().findRoute(location.getRouteLabel()) : null;
+        if (route != null
+                && route.findDomainIndex(region) >= 0
+                && listLeaves(route).addLocation(region, location.getDomainsList())
+                && route.getImpairment() != null) {
+            // Their last search may have avoided the wrong domain.
+            route.paths.stream()
+                    .filter(path -> FlowTask.of(path.flow).update == null)
+                    .forEach(path -> context.schedule.invalidateFlow(path.flow));
         }
     }
 
@@ -191,7 +227,8 @@ public final class FailureHandler {
     /** Fails a route that no probe got through. The counters show where they stopped, if they can. */
     void failUnverifiedRoute(Route route, long nowNs) {
         int silentIndex = route.getSilentObserverIndex();
-        int fromIndex = silentIndex > 0 ? silentIndex - 1 : 0;
+        boolean endsInRegion = context.parent.topology().isRegion(route.domains[route.links.length]);
+        int fromIndex = silentIndex > 0 ? silentIndex - 1 : route.isReached() && endsInRegion ? route.links.length : 0;
         int toIndex = silentIndex > 0 ? silentIndex : route.links.length;
         // The source counts nothing before the commit, so only a later domain can witness that probes were sent.
         lossListener.onProbesLost(route, fromIndex, toIndex, silentIndex > 1, nowNs);
@@ -250,18 +287,6 @@ public final class FailureHandler {
         context.paths.setImpairment(route, impairment);
         for (Path path : route.paths) {
             if (path.getState() == PathState.LIVE) {
-                if (impairment != null
-                        && !impairment.isFoundByChild()
-                        && route.isImpairedForAllPaths()
-                        && impairment.health().getCause() != FlowHealth.Cause.PATH_FAILED) {
-                    SuspectLinks.recordLoss(
-                            context.parent.topology(),
-                            path,
-                            route,
-                            impairment.fromIndex(),
-                            impairment.toIndex(),
-                            context.parent.getTimeNs());
-                }
                 context.schedule.invalidateFlow(path.flow);
             }
         }

@@ -1,17 +1,20 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each transit domain has cost one flow, over all its attempts and whatever ended them. It steers that flow alone, so
@@ -42,23 +45,23 @@ final class FailureHistory {
     private final Int2ObjectMap<Penalty> penalties = new Int2ObjectArrayMap<>(2);
     private final Int2LongMap linkFailureTimesNs = new Int2LongArrayMap();
 
-    /** A region needs the first failures to find out which of its domains to avoid, so it has two deadlines. */
+    /** Each round of a region includes one of its own, so it has two deadlines. */
     static int getAllowedPenalty(boolean isRegion) {
         return (isRegion ? 2 : 1) * DEADLINE_PENALTY;
     }
 
-    /** Returns whether {@code child} has just used up its time for the flow. */
-    static boolean isOverdue(Flow flow, Child child, boolean isFaulty, long nowNs) {
+    /** Returns whether {@code domain} has just used up its time for the flow. */
+    static boolean isOverdue(Flow flow, int domain, boolean isRegion, boolean isFaulty, long nowNs) {
         FailureHistory history = FlowTask.of(flow).history;
-        Penalty penalty = history == null ? null : history.penalties.get(child.number);
+        Penalty penalty = history == null ? null : history.penalties.get(domain);
         return penalty != null
                 && penalty.hasTimedOut()
-                && penalty.value() >= getAllowedPenalty(child.isRegion)
+                && penalty.value() >= getAllowedPenalty(isRegion)
                 && nowNs - penalty.atNs() < (isFaulty ? FAULTY_LIFETIME_NS : OVERDUE_LIFETIME_NS);
     }
 
     /** Charges a whole deadline: the domain missed one, or may have lost packets. */
-    static void blameDomain(Flow flow, int domain, long nowNs) {
+    static void penalizeDomain(Flow flow, int domain, long nowNs) {
         addPenalty(flow, domain, DEADLINE_PENALTY, true, nowNs);
     }
 
@@ -67,9 +70,9 @@ final class FailureHistory {
         addPenalty(flow, domain, penalty, true, nowNs);
     }
 
-    static void blameDomains(Flow flow, Route route, int fromIndex, int toIndex, long nowNs) {
-        for (int index = fromIndex; index <= toIndex; index++) {
-            blameDomain(flow, route.domains[index], nowNs);
+    static void penalizeDomains(Flow flow, int[] domains, long nowNs) {
+        for (int domain : domains) {
+            penalizeDomain(flow, domain, nowNs);
         }
     }
 
@@ -92,7 +95,7 @@ final class FailureHistory {
         }
     }
 
-    static void blameLink(Flow flow, int link, long nowNs) {
+    static void penalizeLink(Flow flow, int link, long nowNs) {
         FlowTask.of(flow).getOrCreateHistory().linkFailureTimesNs.put(link, nowNs);
     }
 
@@ -110,21 +113,50 @@ final class FailureHistory {
         return penalties.values().stream().mapToInt(Penalty::value).max().orElse(0);
     }
 
-    void removeExpired(long nowNs) {
+    /** Returns the domains that are last resorts for the flow, or worse. */
+    static IntStream listPenalizedDomains(Flow flow) {
+        FailureHistory history = FlowTask.of(flow).history;
+        return history == null
+                ? IntStream.empty()
+                : history.penalties
+                        .keySet()
+                        .intStream()
+                        .filter(domain -> history.getPenalty(domain) >= LAST_RESORT_PENALTY);
+    }
+
+    /** Brings the flow's history up to date for a new attempt, and returns it unless nothing is left. */
+    static @Nullable FailureHistory refreshHistory(
+            ParentContext parent, DomainFaultScores scores, Flow flow, long nowNs) {
+        FlowTask task = FlowTask.of(flow);
+        FailureHistory history = task.history;
+        if (history != null) {
+            history.removeExpired(nowNs);
+            history.raisePenalties(domain -> scores.isFaulty(domain, nowNs));
+            history.removeExplained(
+                    parent.topology(), domain -> parent.trust().isSuspect(domain) || scores.isFaulty(domain, nowNs));
+            task.history = history.isEmpty() || history.isObsolete(parent.trust()) ? null : history;
+        }
+        return task.history;
+    }
+
+    private void removeExpired(long nowNs) {
         linkFailureTimesNs.values().removeIf((long atNs) -> nowNs - atNs > LINK_LIFETIME_NS);
         penalties.values().removeIf(penalty -> nowNs - penalty.atNs() > DOMAIN_LIFETIME_NS);
     }
 
     /**
-     * A loss blames the domains on both sides of it, and their link. If one is a suspect, the others are excused once.
+     * A loss penalizes the domains on both sides of it, and their link. If one is a suspect, the others are cleared once.
      * The suspect's own links stay excluded: a lying neighbour and a broken link can make an honest domain suspect.
      */
-    void removeExplained(BoundaryTopology topology, IntPredicate isSuspect) {
+    private void removeExplained(BoundaryTopology topology, IntPredicate isSuspect) {
         if (penalties.keySet().intStream().anyMatch(isSuspect)) {
+            IntSet owners = IntOpenHashSet.toSet(
+                    penalties.keySet().intStream().filter(isSuspect).map(topology::getOwner));
             linkFailureTimesNs
                     .keySet()
-                    .removeIf((int link) -> !isSuspect.test(topology.getFromDomain(2 * link))
-                            && !isSuspect.test(topology.getToDomain(2 * link)));
+                    .removeIf((int link) -> IntStream.of(2 * link, 2 * link + 1)
+                            .map(topology::getToDomain)
+                            .noneMatch(domain -> isSuspect.test(domain) || owners.contains(domain)));
             penalties
                     .int2ObjectEntrySet()
                     .removeIf(entry -> !isSuspect.test(entry.getIntKey())
@@ -133,30 +165,30 @@ final class FailureHistory {
     }
 
     /** One long attempt is enough at a domain that seems at fault. A liar can make a neighbour seem so, and a cut ends short ones. */
-    void raisePenalties(IntPredicate isFaulty) {
+    private void raisePenalties(IntPredicate isFaulty) {
         penalties.replaceAll((domain, penalty) -> penalty.value() >= LAST_RESORT_PENALTY && isFaulty.test(domain)
                 ? new Penalty(Math.max(penalty.value(), DEADLINE_PENALTY), true, penalty.atNs())
                 : penalty);
     }
 
-    /** An operator has released a domain since it failed, which excuses the neighbours and links that were blamed with it. */
-    boolean isObsolete(TrustRegistry trust) {
+    /** An operator has released a domain since it failed, which clears the neighbours and links that were penalized with it. */
+    private boolean isObsolete(TrustRegistry trust) {
         return penalties.int2ObjectEntrySet().stream()
                 .anyMatch(entry -> trust.getReleasedNs(entry.getIntKey())
                         >= entry.getValue().atNs());
     }
 
-    boolean isEmpty() {
+    private boolean isEmpty() {
         return penalties.isEmpty() && linkFailureTimesNs.isEmpty();
     }
 
     /** Returns whether it has excluded anything. */
-    boolean addAvoided(IntPredicate isRegion, BitSet excludedDomains, BitSet lastResorts, BitSet excludedLinks) {
+    boolean addAvoided(BoundaryTopology topology, BitSet excludedDomains, BitSet lastResorts, BitSet excludedLinks) {
         boolean hasExcluded = !linkFailureTimesNs.isEmpty();
         for (Int2ObjectMap.Entry<Penalty> entry : penalties.int2ObjectEntrySet()) {
             int domain = entry.getIntKey();
             int penalty = entry.getValue().value();
-            if (penalty >= EXCLUDING_MULTIPLE * getAllowedPenalty(isRegion.test(domain))) {
+            if (penalty >= EXCLUDING_MULTIPLE * getAllowedPenalty(topology.isRegion(domain))) {
                 excludedDomains.set(domain);
                 hasExcluded = true;
             } else if (penalty >= LAST_RESORT_PENALTY) {

@@ -39,7 +39,7 @@ public final class FailureReports {
 
     private final RouteTable routes;
     private final FailureHandler failures;
-    private final Implications implications;
+    private final DomainFaultScores faultScores;
     private final PathEditor paths;
     private final ParentContext parent;
     private final DelayQueue<Route> unansweredRoutes;
@@ -67,7 +67,7 @@ public final class FailureReports {
         context.shortageListener = this::onCapacityShortage;
         paths = context.paths;
         this.failures = failures;
-        implications = context.implications;
+        faultScores = context.faultScores;
         routes = parent.routes();
         unansweredRoutes = new DelayQueue<>(parent.getSettings().deadlineNs() / 4);
         routes.addListener(new RouteTable.Listener() {
@@ -81,7 +81,7 @@ public final class FailureReports {
 
     /** A report beyond the child's allowance waits for it, and then counts as a late one. */
     public void onLinkDown(Child child, int link, boolean isCurrent, long nowNs) {
-        implications.onPortDown(child.number, link, nowNs);
+        faultScores.onPortDown(child.number, link, nowNs);
         if (!tryScanLink(child, link, isCurrent, nowNs)) {
             deferredLinks
                     .computeIfAbsent(child, unused -> new IntLinkedOpenHashSet())
@@ -90,7 +90,7 @@ public final class FailureReports {
     }
 
     public void onLinkUp(Child child, int link, long nowNs) {
-        implications.onPortUp(child.number, link, nowNs);
+        faultScores.onPortUp(child.number, link, nowNs);
     }
 
     /** Either end can cause the loss of signal that the other reports, so both are implicated. */

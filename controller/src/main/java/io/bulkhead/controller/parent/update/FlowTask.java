@@ -51,9 +51,6 @@ final class FlowTask implements Flow.Attachment {
     @Nullable
     FailureHistory history;
 
-    @Nullable
-    SuspectLinks suspectLinks;
-
     /** Set by {@link Mover}; read through {@link #findMove}. */
     @Nullable
     Move move;

@@ -27,8 +27,6 @@ final class Installer implements RouteVerifier.Listener<Update> {
     /** A flow that joins a route has it probed again: a domain may have been compromised since. */
     private static final long MAX_PROOF_AGE_NS = 50 * Timing.MS;
 
-    private static final int SHORT_TIMEOUT_PENALTY = FailureHistory.DEADLINE_PENALTY / 2;
-
     /** The updates that one step has prepared. Each is a round that awaits the domains of its hops. */
     private final class HopBatch implements Round.Listener {
         final RoundBatch rounds = new RoundBatch();
@@ -220,43 +218,11 @@ final class Installer implements RouteVerifier.Listener<Update> {
         } else {
             // Whether the route's installed flows must move is for the detectors to decide.
             for (Update update : waiters) {
-                FailureHistory.blameDomains(update.flow, route, 0, route.links.length, nowNs);
+                FailureHistory.penalizeDomains(
+                        update.flow, failures.listLeaves(route).getLeaves().toIntArray(), nowNs);
                 updates.restartUpdate(update, nowNs);
             }
         }
-    }
-
-    /**
-     * Gives an untried route only half a deadline for its probe, if other domains have cost the flow that much already. Its
-     * domains become last resorts for the flow, so a route that was only slow can get the whole time later.
-     */
-    void interruptLateVerifications(List<Update> delayed, long nowNs) {
-        for (Update update :
-                ActiveUpdates.filterUpdates(delayed, candidate -> isWaiting(candidate) && hasShortTimeout(candidate))) {
-            for (Path path : update.newPaths) {
-                Route route = path.route;
-                int penalty = route == null || isProven(route, update)
-                        ? 0
-                        : updates.computePenalty(nowNs - update.getRoundStartNs() - route.getLatencyNs());
-                if (route != null && penalty >= SHORT_TIMEOUT_PENALTY && route.links.length > 1) {
-                    for (int domain : route.domains) {
-                        FailureHistory.recordInterruption(update.flow, domain, penalty, nowNs);
-                    }
-                    context.schedule.invalidateFlow(update.flow);
-                }
-            }
-        }
-    }
-
-    /** A region needs the verifier's timeout to find its faulty domain. */
-    private boolean hasShortTimeout(Update update) {
-        FailureHistory history = FlowTask.of(update.flow).history;
-        return history != null
-                && history.getMaxPenalty() >= SHORT_TIMEOUT_PENALTY
-                && update.getDomains().stream()
-                        .noneMatch(domain -> context.children.getChild(domain).isRegion
-                                || update.avoidance.isLastResort(domain)
-                                || FailureHistory.getPenalty(update.flow, domain) > 0);
     }
 
     /** Commits the updates for which a probe has arrived since the last call, if they await no other. */

@@ -32,6 +32,12 @@ public final class PathValidator {
                     .toList();
             context.schedule.scheduleFlow(path.flow);
         }
+        if (path.getState() == PathState.LIVE
+                && path.direction.getPathsRevision() == path.flow.getRevision()
+                && !Collections.disjoint(path.flow.getSpec().getExcludeDomainsList(), actual.getDomainsList())) {
+            // A region has named other domains for its leg.
+            rejectPath(path);
+        }
         int latencyUs = actual.getLatencyUs();
         List<Integer> sharedSrlgs = actual.getSharedSrlgsList();
         PathRecord record = path.getRecord();

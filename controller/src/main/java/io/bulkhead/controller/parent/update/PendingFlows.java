@@ -121,7 +121,7 @@ final class PendingFlows {
         Update update = task.update;
         boolean isNeeded = update == null
                 ? task.failedUpdateCount > 1 && FailureHistory.getPenalty(flow, region.number) > 0
-                : update.hasDomain(region.number) && update.avoidance.isLastResort(region.number);
+                : update.hasDomain(region.number) && update.exclusions.isLastResort(region.number);
         return isNeeded && isSlowOrDistrusted(region, nowNs);
     }
 

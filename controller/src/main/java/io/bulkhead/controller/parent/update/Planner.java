@@ -14,6 +14,7 @@ import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.RouteLeaves;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.QueueClasses;
@@ -22,7 +23,6 @@ import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.PathRecord;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -98,7 +98,9 @@ final class Planner implements Allocator.Listener<FlowDemand> {
         waitingMembers.stream().filter(FlowDemand::isQueued).forEach(allocator::submitDemand);
         waitingMembers.clear();
         int maxStartCount = Math.min(context.settings.maxStartsPerStep(), MAX_ACTIVE_UPDATE_COUNT - updates.getCount());
-        return allocator.advanceDemands(context.parent.network()::getView, mayStartUpdates ? maxStartCount : 0, nowNs);
+        boolean hasMore = timeouts.alternatives.advanceSearches(nowNs);
+        return allocator.advanceDemands(context.parent.network()::getView, mayStartUpdates ? maxStartCount : 0, nowNs)
+                || hasMore;
     }
 
     @Override
@@ -181,20 +183,19 @@ final class Planner implements Allocator.Listener<FlowDemand> {
             }
         }
         update.excludesImpairedLinks = move == null && flow.isCompliant();
-        update.avoidsFaultyLinks = update.restoration == null && update.avoidance.avoidsFaultyLinks();
-        Negotiation.Options options = new Negotiation.Options(
+        update.avoidsFaultyLinks = update.restoration == null && update.exclusions.avoidsFaultyLinks();
+        update.options = new Negotiation.Options(
                 heldPaths,
                 update.survivor == null ? null : update.survivor.getRecord(),
                 update.isSinglePath,
-                update.avoidance.getAvoidedDomains(),
+                update.exclusions.getAvoidedDomains(),
                 update.restoration == null
-                        ? update.avoidance.getAvoidedLinks(update.excludesImpairedLinks)
+                        ? update.exclusions.getAvoidedLinks(update.excludesImpairedLinks)
                         : update.restoration.findOtherLinks(
                                 context.parent.topology().getLinkCount()),
-                update.restoration == null ? update.avoidance.getAvoidedCrossings() : List.of(),
                 FlowRules.canKeepReservations(flow));
-        Negotiation negotiation = new Negotiation(
-                move == null ? update.spec : move.spec, options, GroupMembers.selectRelatedPaths(update));
+        Negotiation negotiation =
+                new Negotiation(update.getSearchedSpec(), update.options, GroupMembers.selectRelatedPaths(update));
         update.isProvisional = update.ignoresGroupSrlgs || GroupMembers.hasUnknownMember(flow);
         negotiation.assumePremises(update.relief.shortage());
         negotiation.requestConditions();
@@ -227,7 +228,7 @@ final class Planner implements Allocator.Listener<FlowDemand> {
     }
 
     /** Returns the one good path that a diverse flow has left, if it is worth finding a partner for. */
-    private static @Nullable Path findSurvivor(Update update) {
+    private @Nullable Path findSurvivor(Update update) {
         Flow flow = update.flow;
         if (update.spec.getDiversityCount() == 0 || flow.getPathsRevision() != update.revision || !flow.isAligned()) {
             return null;
@@ -237,11 +238,13 @@ final class Planner implements Allocator.Listener<FlowDemand> {
             return null;
         }
         Path path = candidates.get(0);
-        boolean crossesBlamedDomain = path.route != null
+        boolean crossesPenalizedDomain = path.route != null
                 && FlowTask.of(flow).history != null
-                && Arrays.stream(path.route.domains)
+                && new RouteLeaves(context.parent.topology(), path.route, update.startNs)
+                        .getLeaves()
+                        .intStream()
                         .anyMatch(domain -> FailureHistory.getPenalty(flow, domain) >= FailureHistory.DEADLINE_PENALTY);
-        return crossesBlamedDomain ? null : path;
+        return crossesPenalizedDomain ? null : path;
     }
 
     @Override
@@ -270,7 +273,7 @@ final class Planner implements Allocator.Listener<FlowDemand> {
             applyAgreement(update, agreed, nowNs);
         } else if (step instanceof Step.Invalid invalid) {
             trust.quarantine(invalid.domain(), invalid.kind(), invalid.detail());
-            timeouts.blameDomain(update, invalid.domain(), "gave an invalid answer", nowNs);
+            timeouts.penalizeDomain(update, invalid.domain(), "gave an invalid answer", nowNs);
         } else if (update.revision != update.flow.getRevision()) {
             updates.cancelUpdate(update);
             context.schedule.scheduleFlow(update.flow);
@@ -320,11 +323,11 @@ final class Planner implements Allocator.Listener<FlowDemand> {
         Child region = context.children.getChild(context.parent.topology().getToDomain(entryLink));
         update.fullRegion = region;
         if (!update.flow.hasEndpointIn(region.number)
-                && !update.avoidance.getAvoidedDomains().get(region.number)) {
-            update.avoidance.excludeDomain(region.number);
+                && !update.exclusions.getAvoidedDomains().get(region.number)) {
+            update.exclusions.excludeDomain(region.number);
             beginNegotiation(update);
         } else if (update.restoration == null && update.fullEntryCount++ < MAX_FULL_ENTRY_COUNT) {
-            update.avoidance.excludeLink(entryLink >> 1);
+            update.exclusions.excludeLink(entryLink >> 1);
             beginNegotiation(update);
         } else {
             widenOrRefuse(update, routeLimits.refuseFlow(update.flow, region, Shortage.NONE), nowNs);
@@ -379,23 +382,38 @@ final class Planner implements Allocator.Listener<FlowDemand> {
                 && allocator.extendLimits(update.demand)) {
             return;
         }
-        if (update.avoidance.widen(update.avoidsFaultyLinks)) {
+        if (update.exclusions.advanceLevel(update.avoidsFaultyLinks)) {
             beginNegotiation(update);
         } else if (update.restoration != null) {
             restoreNextPath(update);
         } else if (maySeekSinglePath(update)) {
             refusals.publishRefusal(flow, refused.refusal());
             update.isSinglePath = true;
-            update.avoidance.reset();
+            update.exclusions.resetLevel();
             beginNegotiation(update);
         } else if (GroupMembers.mayIgnoreSrlgs(update)) {
             refusals.publishRefusal(flow, refused.refusal());
             update.ignoresGroupSrlgs = true;
-            update.avoidance.reset();
+            update.exclusions.resetLevel();
             beginNegotiation(update);
         } else {
-            refuseUpdate(update, refused, isTemporary(update, refused), nowNs);
+            refuseUpdate(
+                    update,
+                    update.exclusions.hidesCause() ? explainAvoidedMembers(refused) : refused,
+                    isTemporary(update, refused),
+                    nowNs);
         }
+    }
+
+    /** The search has taken those domains for the operator's {@code exclude_domains}. */
+    private static Step.Refused explainAvoidedMembers(Step.Refused refused) {
+        return new Step.Refused(
+                Refusal.newBuilder()
+                        .setReason(RefusalReason.DOMAIN_UNAVAILABLE)
+                        .setDetail("paths may exist through a domain in a region that is unavailable for transit")
+                        .build(),
+                refused.shortage(),
+                refused.hasReachedLimit());
     }
 
     /** Returns whether the next attempt may succeed although nothing that the refusal watches has changed. */
@@ -406,11 +424,11 @@ final class Planner implements Allocator.Listener<FlowDemand> {
                 && !flow.isAligned()
                 && !FlowRules.findCommonPaths(flow, reverse).isEmpty();
         boolean mayExtendLimits = refused.hasReachedLimit() && flow.getCause() != ChangeCause.RETRY;
-        // The other flows that have waited for a culprit are about to release their capacity.
+        // The other flows that have waited for a suspect are about to release their capacity.
         return canAlign
                 || mayExtendLimits
-                || update.avoidance.isTemporary
-                || (update.avoidance.hasCulprit() && refused.capacityLimited());
+                || update.exclusions.isTemporary
+                || (update.exclusions.hasSuspect() && refused.capacityLimited());
     }
 
     private void refuseUpdate(Update update, Step.Refused refused, boolean isTemporary, long nowNs) {

@@ -1,11 +1,11 @@
 package io.bulkhead.controller.parent.update;
 
 import com.google.common.base.Preconditions;
+import io.bulkhead.allocation.Negotiation;
 import io.bulkhead.controller.parent.allocation.RefusalWatch.Relief;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.NetworkChanges;
 import io.bulkhead.controller.parent.child.Round;
-import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
@@ -14,6 +14,7 @@ import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.FlowSpec;
 import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -40,6 +41,14 @@ final class Update {
         }
     }
 
+    /** What is known of paths that avoid the update's late domains. See {@link Alternatives}. */
+    enum Alternative {
+        NOT_SOUGHT,
+        SOUGHT,
+        NONE,
+        UNKNOWN
+    }
+
     final FlowDemand demand;
     final Flow flow;
     final int generation;
@@ -56,7 +65,7 @@ final class Update {
     /** What has ended the flow's last refusal. */
     final Relief relief;
 
-    final Avoidance avoidance;
+    final ExclusionPolicy exclusions;
 
     /** A region that had no room for the route of an earlier agreement. */
     @Nullable
@@ -89,8 +98,13 @@ final class Update {
     /** A probe must have crossed each new route since this time. */
     long minProofNs;
 
-    /** A slow transit region that the flow cannot avoid, and that has both of its deadlines in this update; or -1. */
-    int unavoidableRegion = -1;
+    /** Of its latest negotiation. */
+    Negotiation.@Nullable Options options;
+
+    Alternative alternative = Alternative.NOT_SOUGHT;
+
+    /** The leaf numbers of the domains that have ended its latest hold in a region, by that region's word. */
+    int[] locatedDomains = IntArrays.EMPTY_ARRAY;
 
     /** The domains offer no leg over a link that they have found lossy or slow. */
     boolean excludesImpairedLinks;
@@ -125,7 +139,7 @@ final class Update {
         seenVersion = context.parent.changes().getVersion();
         relief = task.relief == null ? Relief.NONE : task.relief;
         task.relief = null;
-        avoidance = new Avoidance(context.parent, context.implications, flow, nowNs);
+        exclusions = new ExclusionPolicy(context.parent, context.faultScores, flow, nowNs);
     }
 
     void addPenalty(int domain, int penalty) {
@@ -143,10 +157,10 @@ final class Update {
         return penalties.get(domain);
     }
 
-    /** Returns whether a new attempt could use {@code directedLink}, once this one has ended. */
-    boolean hasCapacity(BoundaryLedger ledger, int directedLink) {
-        return newPaths.stream().anyMatch(path -> path.route != null && path.route.usesLink(directedLink))
-                || ledger.canAdmit(flow, new int[] {directedLink}, spec.getBandwidthKbps());
+    /** Returns the flow's specification, with the exclusions of its move and of its present search. */
+    FlowSpec getSearchedSpec() {
+        Move move = task.findMove();
+        return exclusions.excludeMembers(move == null ? spec : move.spec);
     }
 
     Phase getPhase() {
@@ -156,6 +170,7 @@ final class Update {
     void enterPhase(Phase next, long nowNs) {
         Preconditions.checkState(phase.canPrecede(next), "an update cannot change from %s to %s", phase, next);
         phase = next;
+        alternative = alternative == Alternative.UNKNOWN ? Alternative.NOT_SOUGHT : alternative;
         phaseStartNs = nowNs;
         hopRound = null;
     }

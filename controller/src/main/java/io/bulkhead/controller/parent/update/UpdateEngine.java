@@ -148,9 +148,12 @@ public final class UpdateEngine {
 
     /** A switch of {@code domain}, which is on the route, has not confirmed its hop. Flows that are on the route stay. */
     public void onRouteUnconfirmed(Route route, int domain, long nowNs) {
+        int index = route.findDomainIndex(domain);
+        context.parent.routes().locateFault(route, index, index);
+        int[] suspects = failures.listLeaves(route).listSuspects(index, index);
         for (Path path : List.copyOf(route.paths)) {
             if (path.getState() == PathState.PREPARING) {
-                FailureHistory.blameDomain(path.flow, domain, nowNs);
+                FailureHistory.penalizeDomains(path.flow, suspects, nowNs);
                 updates.restartUpdate(Objects.requireNonNull(FlowTask.of(path.flow).update), nowNs);
             }
         }
@@ -180,10 +183,9 @@ public final class UpdateEngine {
     }
 
     public void checkTimeouts(long nowNs) {
-        List<Update> delayed = timeouts.findDelayedUpdates(nowNs);
-        timeouts.expireUpdates(delayed, nowNs);
+        timeouts.expireUpdates(nowNs);
         installer.verifier.repeatProbes(nowNs);
-        installer.interruptLateVerifications(delayed, nowNs);
+
         plannedCommits.activatedRoutes.verifier.repeatProbes(nowNs);
         failures.publishSlowRepairs(nowNs);
         failureReports.scanDeferredLinks(nowNs);

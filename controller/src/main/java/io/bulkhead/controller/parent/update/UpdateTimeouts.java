@@ -1,12 +1,15 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.allocation.Negotiation;
 import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.update.Update.Alternative;
 import io.bulkhead.model.FlowState;
+import java.util.BitSet;
 import java.util.List;
 
 /** Charges the time of an update to its domains, and ends it when one has used up its deadline. */
 final class UpdateTimeouts {
+    final Alternatives alternatives;
+
     private final EngineContext context;
     private final Children children;
     private final ActiveUpdates updates;
@@ -17,14 +20,15 @@ final class UpdateTimeouts {
         this.updates = updates;
         this.refusals = refusals;
         children = context.children;
+        alternatives = new Alternatives(context, updates);
     }
 
     /** Ends an update that {@code domain} has failed. The flow avoids a transit domain, and is refused for any other. */
-    void blameDomain(Update update, int domain, String problem, long nowNs) {
+    void penalizeDomain(Update update, int domain, String problem, long nowNs) {
         if (update.flow.hasEndpointIn(domain)) {
             refusals.publishUnavailable(update.flow, children.getChild(domain), problem);
         } else {
-            FailureHistory.blameDomain(update.flow, domain, nowNs);
+            FailureHistory.penalizeDomain(update.flow, domain, nowNs);
         }
         updates.restartUpdate(update, nowNs);
     }
@@ -36,31 +40,33 @@ final class UpdateTimeouts {
 
     /**
      * Returns the few updates that a timeout could end. An update's penalties grow no faster than its age, so one without a
-     * history cannot be late in its first deadline. The last quarter covers the rounding of the clock.
+     * history cannot be late in three quarters of a deadline. The last of those covers the rounding of the clock.
      */
-    List<Update> findDelayedUpdates(long nowNs) {
+    private List<Update> findDelayedUpdates(long nowNs) {
         long deadlineNs = context.settings.deadlineNs();
         boolean hasActivationDelay =
                 children.getAll().stream().anyMatch(child -> child.getActivationDelayNs(nowNs - 2 * deadlineNs) > 0);
-        long maxRoundStartNs = hasActivationDelay ? nowNs : nowNs - deadlineNs;
+        long maxRoundStartNs = hasActivationDelay ? nowNs : nowNs - deadlineNs * 3 / 4;
         return updates.findOldOrPenalizedUpdates(
-                hasActivationDelay ? nowNs : context.parent.deadlines().findStartNs(deadlineNs * 3 / 4),
+                hasActivationDelay ? nowNs : context.parent.deadlines().findStartNs(deadlineNs / 2),
                 update -> update.hasPenalties() || update.getRoundStartNs() <= maxRoundStartNs);
     }
 
-    /** Ends those of {@code delayed} that have waited too long for a domain. */
-    void expireUpdates(List<Update> delayed, long nowNs) {
+    /** Ends the updates that have waited too long for a domain, or seeks alternatives to them. */
+    void expireUpdates(long nowNs) {
+        List<Update> delayed = findDelayedUpdates(nowNs);
+        alternatives.expireRounds(nowNs);
+        ActiveUpdates.filterUpdates(delayed, update -> update.alternative == Alternative.NOT_SOUGHT)
+                .forEach(update -> seekAlternative(update, nowNs));
         for (Update update : ActiveUpdates.filterUpdates(delayed, candidate -> findLateDomain(candidate, nowNs) >= 0)) {
             int domain = findLateDomain(update, nowNs);
             if (getRoundWaitNs(update) > context.settings.deadlineNs()) {
                 context.parent.trust().markSlow(domain, nowNs);
-            } else if (tryExtendDeadline(update, domain)) {
-                continue;
             }
-            if (domain == update.unavoidableRegion) {
-                FailureHistory.blameDomain(update.flow, domain, nowNs);
+            if (hasSecondDeadline(update, domain) && update.getPenalty(domain) >= FailureHistory.LAST_RESORT_PENALTY) {
+                FailureHistory.penalizeDomain(update.flow, domain, nowNs);
             }
-            blameDomain(update, domain, "does not answer in time", nowNs);
+            penalizeDomain(update, domain, "does not answer in time", nowNs);
             if (!update.flow.hasEndpointIn(domain)) {
                 // Without a pause, since the next attempt avoids the domain.
                 context.schedule.invalidateFlow(update.flow);
@@ -70,7 +76,7 @@ final class UpdateTimeouts {
         ActiveUpdates.filterUpdates(delayed, update -> repeatsFaultyDomain(update, nowNs))
                 .forEach(update -> context.schedule.invalidateFlow(update.flow));
         for (Update update : ActiveUpdates.filterUpdates(delayed, candidate -> hasUsedUpDeadline(candidate, nowNs))) {
-            int domain = update.avoidance.findUnavoidableCulprit();
+            int domain = update.exclusions.findUnavoidableSuspect();
             refusals.publishUnavailable(update.flow, children.getChild(domain), "completes no update in time");
             FailureHistory.recordTimeout(
                     update.flow, domain, updates.computeFailurePenalty(domain, nowNs - update.startNs, nowNs), nowNs);
@@ -92,21 +98,52 @@ final class UpdateTimeouts {
         }
     }
 
-    /** A region has a deadline for each of two attempts. If it answers, and is on every path, a second would only repeat the first. */
-    private boolean tryExtendDeadline(Update update, int domain) {
-        boolean isExtended = update.unavoidableRegion < 0
-                && children.getChild(domain).isRegion
-                && update.getPenalty(domain) >= FailureHistory.LAST_RESORT_PENALTY
-                && FailureHistory.getPenalty(update.flow, domain) == 0
-                && Negotiation.needsTransit(
-                        context.parent.network().getView(),
-                        update.spec,
-                        link -> update.hasCapacity(context.parent.ledger(), link),
-                        domain);
-        if (isExtended) {
-            update.unavoidableRegion = domain;
+    /**
+     * A flow has one deadline for all domains that it has not tried. Once it has lost that, each further one has a quarter
+     * before the search for an alternative starts, so several liars cost it little more than one.
+     */
+    private void seekAlternative(Update update, long nowNs) {
+        FailureHistory history = FlowTask.of(update.flow).history;
+        int allowedPenalty = Math.max(
+                FailureHistory.LAST_RESORT_PENALTY,
+                FailureHistory.DEADLINE_PENALTY - (history == null ? 0 : history.getMaxPenalty()));
+        BitSet lateDomains = new BitSet();
+        update.getDomains().stream()
+                .filter(domain -> !update.flow.hasEndpointIn(domain) && !update.exclusions.isLastResort(domain))
+                .filter(domain -> update.getPenalty(domain) + computeWaitPenalty(update, domain, nowNs)
+                        >= Math.min(allowedPenalty, getFirstPenalty(update, domain)))
+                .forEach(lateDomains::set);
+        if (!lateDomains.isEmpty()) {
+            alternatives.beginSearch(update, lateDomains);
         }
-        return isExtended;
+    }
+
+    /** A region has dropped its own late domains by then, and in return for the early search it may get a second deadline. */
+    private int getFirstPenalty(Update update, int domain) {
+        return children.getChild(domain).isRegion && update.getPhase() != Update.Phase.VERIFYING
+                ? Alternatives.LATE_REGION_PENALTY
+                : FailureHistory.DEADLINE_PENALTY;
+    }
+
+    /** Returns what the present wait has cost, if {@code domain} may be its cause. Any domain of a route may have lost its probe. */
+    private int computeWaitPenalty(Update update, int domain, long nowNs) {
+        long waitNs = nowNs - update.getRoundStartNs();
+        if (update.getPhase() != Update.Phase.VERIFYING) {
+            return update.findOutstandingDomain(other -> other == domain) < 0 ? 0 : updates.computePenalty(waitNs);
+        }
+        return update.newPaths.stream()
+                .map(path -> path.route)
+                .filter(route -> route != null && route.isProbeAwaited() && route.findDomainIndex(domain) >= 0)
+                .mapToInt(route -> updates.computePenalty(waitNs - route.getLatencyNs()))
+                .max()
+                .orElse(0);
+    }
+
+    /** Each round of a region includes one of its own. A second attempt would only repeat the first, unless other paths exist. */
+    private boolean hasSecondDeadline(Update update, int domain) {
+        return (update.alternative == Alternative.SOUGHT || update.alternative == Alternative.NONE)
+                && children.getChild(domain).isRegion
+                && FailureHistory.getPenalty(update.flow, domain) == 0;
     }
 
     /** Returns whether a domain of the update, which has failed the flow before, has since been found at fault. */
@@ -116,15 +153,15 @@ final class UpdateTimeouts {
                     int penalty = FailureHistory.getPenalty(update.flow, domain);
                     return penalty >= FailureHistory.LAST_RESORT_PENALTY
                             && penalty < FailureHistory.DEADLINE_PENALTY
-                            && context.implications.isFaulty(domain, nowNs);
+                            && context.faultScores.isFaulty(domain, nowNs);
                 });
     }
 
     /** A domain at which earlier attempts lost their probes, and that the flow cannot avoid, has only the rest of its deadline. */
     private boolean hasUsedUpDeadline(Update update, long nowNs) {
-        int domain = update.avoidance.findUnavoidableCulprit();
+        int domain = update.exclusions.findUnavoidableSuspect();
         if (domain < 0
-                || !context.implications.isImplicated(domain, nowNs)
+                || !context.faultScores.isImplicated(domain, nowNs)
                 || !hasTotalLimit(update, domain)
                 || !update.hasDomain(domain)
                 || update.revision != update.flow.getRevision()) {
@@ -167,7 +204,7 @@ final class UpdateTimeouts {
 
     private boolean exceedsTotalLimit(Update update, int domain, int roundPenalty) {
         return sumPenalties(update, domain) + roundPenalty
-                > FailureHistory.getAllowedPenalty(domain == update.unavoidableRegion);
+                > FailureHistory.getAllowedPenalty(hasSecondDeadline(update, domain));
     }
 
     /**
@@ -179,7 +216,7 @@ final class UpdateTimeouts {
                 children.getChild(domain).getActivationDelayNs(update.startNs - context.settings.deadlineNs() / 2);
         int earlierPenalty = update.flow.getState() == FlowState.REFUSED
                         || children.getChild(domain).isRegion
-                        || !context.implications.isImplicated(domain, context.parent.getTimeNs())
+                        || !context.faultScores.isImplicated(domain, context.parent.getTimeNs())
                 ? 0
                 : Math.min(
                         FailureHistory.getPenalty(update.flow, domain),
@@ -189,6 +226,6 @@ final class UpdateTimeouts {
 
     /** A refused flow gains nothing by giving up a domain that it needs, and a long negotiation would never finish. */
     private static boolean hasTotalLimit(Update update, int domain) {
-        return update.flow.getState() != FlowState.REFUSED || update.avoidance.findUnavoidableCulprit() != domain;
+        return update.flow.getState() != FlowState.REFUSED || update.exclusions.findUnavoidableSuspect() != domain;
     }
 }

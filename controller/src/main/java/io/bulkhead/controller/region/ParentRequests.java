@@ -20,6 +20,7 @@ import io.bulkhead.controller.uplink.ConditionTable;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.allocation.ReplyWriter;
 import io.bulkhead.routing.Ranks;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * Answers the Reserves of a region's parent. Each becomes a demand beside the region's own, so all are granted in one
  * order of rank, and either kind may displace the other until it is granted.
  */
-final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDemand> {
+final class ParentRequests implements Allocator.Listener<ParentRequests.RequestDemand> {
     private static final long CHECK_INTERVAL_NS = 25 * Timing.MS;
     /** Lets a storm's first answers leave before its last searches start. */
     private static final int MAX_STARTS_PER_STEP = 512;
@@ -82,7 +83,7 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
     /** One attempt at a request. A restart creates another, so that no late search or answer reaches it. */
     static final class RequestDemand extends Demand {
         private final Request request;
-        private @Nullable RequestSearch search;
+        private @Nullable RegionNegotiation negotiation;
 
         /** When its negotiation started. */
         private long topologyVersion;
@@ -98,8 +99,8 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
             this.request = request;
         }
 
-        private RequestSearch getSearch() {
-            return Objects.requireNonNull(search);
+        private RegionNegotiation getNegotiation() {
+            return Objects.requireNonNull(negotiation);
         }
 
         private boolean awaitsDomain(int domain) {
@@ -127,14 +128,14 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
 
     final ConditionTable conditions;
     final DisplacedRoutes displacedRoutes;
-    final DisplacedHolds displacedHolds;
+
     private final RegionContext context;
     private final RegionLegs legs;
     private final PinnedRegionLegs pinnedLegs;
     private final RegionHolds holds;
     private final UpwardReport report;
     private final BlockedLinks blockedLinks;
-    private final CulpritSets culpritSets;
+
     private final Long2ObjectMap<Request> requests = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Request> requestsByReverseKey = new Long2ObjectOpenHashMap<>();
     private final Allocator<RequestDemand> allocator;
@@ -151,21 +152,20 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
     private long roundCount;
     private long checkedNs;
 
-    RegionPlanner(
+    ParentRequests(
             RegionContext context,
             RegionLegs legs,
             PinnedRegionLegs pinnedLegs,
             RegionHolds holds,
-            UpwardReport report,
-            CulpritSets culpritSets) {
-        this.culpritSets = culpritSets;
+            UpwardReport report) {
+
         this.context = context;
         this.legs = legs;
         this.pinnedLegs = pinnedLegs;
         this.holds = holds;
         this.report = report;
         displacedRoutes = new DisplacedRoutes(context);
-        displacedHolds = new DisplacedHolds(context, holds, report, flowKey -> findRequest(flowKey) != null);
+
         // The parent's deadline runs while an answer waits for the region's own more urgent repairs.
         allocator = context.engine()
                 .getAllocator()
@@ -276,26 +276,16 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
         }
         request.getKeys().forEach((long flowKey) -> holds.releaseDomains(flowKey));
         demand.topologyVersion = context.changes().getTopologyVersion();
-        RegionNegotiation negotiation = new RegionNegotiation(
+        demand.negotiation = new RegionNegotiation(
                 request.resolved,
                 context.network().addDrainedDomains(context.trust().getExcludedDomains()),
-                displacedHolds.addLastResorts(
-                        request.reserve.getFlowKey(), context.trust().getLastResorts()));
-        if (request.reserve.getRequest().getAdmitsLastResorts()) {
-            negotiation.rankLastResorts(context.trust().rankLastResorts());
-        }
-        negotiation.avoidLinks(context.trust()
-                .getLinkFaults()
-                .addAvoidedLinks(
-                        request.confinement.avoidedLinks(),
-                        request.reserve.getAvoidsFaultyLinks(),
-                        request.reserve.getExcludesImpairedLinks()));
-        demand.search = new RequestSearch(
-                negotiation,
-                request.resolved,
-                request.reserve.getRequest().getSidesCount() > 1,
-                culpritSets.copySets());
-        return demand.search;
+                context.trust()
+                        .getLinkFaults()
+                        .addAvoidedLinks(
+                                request.confinement.avoidedLinks(),
+                                request.reserve.getAvoidsFaultyLinks(),
+                                request.reserve.getExcludesImpairedLinks()));
+        return demand.negotiation;
     }
 
     @Override
@@ -360,9 +350,38 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
         }
         for (long flowKey : holds.listFlowKeys()) {
             if (holds.isHeldIn(flowKey, domain) && !activeKeys.contains(flowKey)) {
-                displacedHolds.endHold(flowKey);
+                endHold(flowKey, domain);
             }
         }
+    }
+
+    /** Relays what a child reports about the holds of the requests that the region has answered. */
+    void onChildReport(Child child, Report childReport) {
+        for (long flowKey : childReport.getLostHoldsList()) {
+            if (findRequest(flowKey) == null
+                    && (holds.isHeldIn(flowKey, child.number) || holds.takeUnconfirmedRelease(flowKey, child.number))) {
+                endHold(flowKey, child.number);
+            }
+        }
+        childReport.getLoweredFreeKbpsMap().forEach((flowKey, freeKbps) -> {
+            if (holds.isHeldIn(flowKey, child.number)) {
+                report.editAwaited().putLoweredFreeKbps(flowKey, freeKbps);
+            }
+        });
+    }
+
+    /** If {@code domain} keeps ending the flow's holds, the parent has the next request exclude it. */
+    private void endHold(long flowKey, int domain) {
+        report.editAwaited()
+                .addFaultLocationsBuilder()
+                .setFlowKey(flowKey)
+                .addAllDomains(context.topology().listDomainIds(domain));
+        endHold(flowKey);
+    }
+
+    private void endHold(long flowKey) {
+        holds.dropHold(flowKey);
+        report.editAwaited().addLostHolds(flowKey);
     }
 
     @Override
@@ -372,7 +391,11 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
 
     @Override
     public void onDomainAbsent(RequestDemand demand, int domain, long nowNs) {
-        stopRequest(demand.request);
+        if (context.children().findSession(domain) == null || demand.request.resolved.hasEndpointIn(domain)) {
+            stopRequest(demand.request);
+        } else {
+            dropDomain(demand, domain);
+        }
     }
 
     /** Must be the last part of a step that sends to children, for the reason given at {@link ReserveRounds#beginRound}. Returns whether searches remain. */
@@ -403,27 +426,24 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
         if (waitNs <= context.environment().getSettings().deadlineNs() / 2) {
             return;
         }
-        int[] lateDomains = IntStream.range(0, sessions.length)
-                .filter(demand::awaitsDomain)
-                .filter(domain -> waitNs > getTimeoutNs(request, domain))
-                .toArray();
-        for (int domain : lateDomains) {
-            context.trust().markSlow(domain, nowNs);
-            demand.getSearch().negotiation.dropDomain(domain);
-            timedOutDomains.set(domain);
-        }
-        if (lateDomains.length > 0) {
-            searchAgain(demand);
+        for (int domain :
+                IntStream.range(0, sessions.length).filter(demand::awaitsDomain).toArray()) {
+            if (waitNs > getTimeoutNs(request, domain)) {
+                context.trust().markSlow(domain, nowNs);
+                timedOutDomains.set(domain);
+                dropDomain(demand, domain);
+            }
         }
     }
 
-    private void searchAgain(RequestDemand demand) {
+    private void dropDomain(RequestDemand demand, int domain) {
+        demand.getNegotiation().dropDomain(domain);
         allocator.endDemand(demand);
-        allocator.beginNegotiation(demand, demand.getSearch());
+        allocator.beginNegotiation(demand, demand.getNegotiation());
     }
 
     /**
-     * Each timeout leaves time to find other legs, or to answer, before the parent blames the whole region. A child that
+     * Each timeout leaves time to find other legs, or to answer, before the parent penalizes the whole region. A child that
      * is a region needs that time too.
      */
     private long getTimeoutNs(Request request, int domain) {
@@ -445,8 +465,7 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
     public void onFinished(RequestDemand demand, Step step, long nowNs) {
         if (step instanceof Step.Invalid invalid) {
             context.trust().quarantine(invalid.domain(), invalid.kind(), invalid.detail());
-            demand.getSearch().negotiation.dropDomain(invalid.domain());
-            searchAgain(demand);
+            dropDomain(demand, invalid.domain());
         } else if (step instanceof Step.Answered answered && answered.legs().isEmpty() && displaceHolds(demand)) {
             stopRequest(demand.request);
             submitRequest(demand.request);
@@ -457,13 +476,14 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
 
     private void sendAnswer(RequestDemand demand, Step.Answered answered) {
         Request request = demand.request;
-        RequestSearch search = demand.getSearch();
+
         removeRequest(request);
         if (answered.answer().getCorrection().getCapacityLimited()) {
-            blockedLinks.addShortage(request.reserve.getRequest().getBandwidthKbps(), search.residualsKbps);
+            blockedLinks.addShortage(
+                    request.reserve.getRequest().getBandwidthKbps(), allocator.copyAvailableKbps(demand.getRank()));
         }
-        LegAnswer.Builder answer = search
-                .negotiation
+        LegAnswer.Builder answer = demand
+                .getNegotiation()
                 .addConditions(answered.answer(), cut -> addCondition(cut, demand.topologyVersion))
                 .toBuilder();
         if (demand.isDryRun() || answer.getLegsCount() == 0) {
@@ -477,7 +497,7 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
 
     private void keepHolds(RequestDemand demand, Step.Answered answered, LegAnswer.Builder answer) {
         Reserve reserve = demand.request.reserve;
-        int[] links = demand.getSearch().directedLinks;
+        int[] links = demand.getNegotiation().getHeldLinks();
         int[] reverseLinks = demand.request.isBidirectional() ? FlowRules.reverseLinks(links) : IntArrays.EMPTY_ARRAY;
         holds.fillHold(reserve.getFlowKey(), demand.getRank(), links, demand.getDomains(), answered.legs());
         if (demand.request.isBidirectional()) {
@@ -505,12 +525,12 @@ final class RegionPlanner implements Allocator.Listener<RegionPlanner.RequestDem
                 Integer.toUnsignedLong(demand.request.reserve.getRequest().getBandwidthKbps());
         int holdCount = holds.getCount();
         if (!demand.isDryRun()) {
-            demand.getSearch().negotiation.getFullLinks().stream()
+            demand.getNegotiation().getFullLinks().stream()
                     .forEach(link -> holds.listVictims(
                                     link,
                                     bandwidthKbps - allocator.copyAvailableKbps(demand.getRank())[link],
                                     demand.getRank())
-                            .forEach(displacedHolds::endHold));
+                            .forEach(this::endHold));
         }
         return holds.getCount() < holdCount;
     }

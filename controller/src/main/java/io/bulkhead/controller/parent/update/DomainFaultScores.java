@@ -1,18 +1,17 @@
 package io.bulkhead.controller.parent.update;
 
 import io.bulkhead.controller.parent.child.ParentContext;
-import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * A decaying count, by domain, of its links' flaps, and of the routes that lost packets in or next to it. Each implicates
+ * A decaying count, by leaf number, of its links' flaps, and of the routes that lost packets in or next to it. Each implicates
  * several domains, but a liar cannot raise another's score by more than its own. So a domain that leads has a fault of its
  * own, and becomes a last resort for all flows.
  */
-final class Implications {
+final class DomainFaultScores {
     private static final long DECAY_NS = 5_000 * Timing.MS;
 
     /** Above the rounding errors and the remains of old losses. */
@@ -26,18 +25,12 @@ final class Implications {
 
     private long decayedNs;
 
-    Implications(ParentContext parent) {
+    DomainFaultScores(ParentContext parent) {
         this.parent = parent;
-        scores = new double[parent.topology().getDomainCount()];
+        scores = new double[parent.topology().getLeafCount()];
         decayedNs = parent.getTimeNs();
         downTimesNs = new long[parent.topology().getDirectedLinkCount()];
         Arrays.fill(downTimesNs, Long.MIN_VALUE);
-    }
-
-    /** Any of {@code route.domains[fromIndex]} to {@code domains[toIndex]} may be the cause. */
-    void recordLoss(Route route, int fromIndex, int toIndex, long nowNs) {
-        implicateDomains(
-                Arrays.stream(route.domains, fromIndex, toIndex + 1).distinct().toArray(), nowNs);
     }
 
     void onPortDown(int domain, int link, long nowNs) {
@@ -57,7 +50,8 @@ final class Implications {
         downTimesNs[exit] = Long.MIN_VALUE;
     }
 
-    private void implicateDomains(int[] domains, long nowNs) {
+    /** Any of {@code domains} may be the cause of one fault. */
+    void implicateDomains(int[] domains, long nowNs) {
         Arrays.setAll(scores, domain -> getScore(domain, nowNs));
         decayedNs = nowNs;
         Arrays.stream(domains).forEach(domain -> scores[domain]++);
@@ -84,7 +78,7 @@ final class Implications {
     boolean seemsFaulty(int domain, long nowNs) {
         return parent.trust().isSlow(domain, nowNs)
                 && isImplicated(domain, nowNs)
-                && !parent.children().getChild(domain).isRegion;
+                && !parent.topology().isRegion(domain);
     }
 
     /** As {@link #seemsFaulty}, unless two others explain its score: one may lie, and the other have a real fault. */

@@ -1,0 +1,40 @@
+package io.bulkhead.adversary;
+
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Report;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps a lying region's legs in use although its parent excludes their domains. It ignores exclusions and accusations,
+ * and gives every leg the name of one domain that the parent has not excluded yet.
+ */
+final class FalseDomains {
+    private final List<String> unusedIds;
+
+    FalseDomains(List<String> domainIds) {
+        unusedIds = new ArrayList<>(domainIds);
+    }
+
+    Commands rewriteCommands(Commands commands) {
+        return BatchEdits.editReserves(commands, reserve -> {
+                    unusedIds.removeAll(reserve.getRequest().getExcludedDomainsList());
+                    reserve.getRequestBuilder().clearExcludedDomains();
+                })
+                .toBuilder()
+                .clearAccusations()
+                .build();
+    }
+
+    Report rewriteReport(Report report) {
+        List<String> names = unusedIds.stream().limit(1).toList();
+        return BatchEdits.editAnswers(
+                        report,
+                        (answer, requestId) -> answer.getLegsBuilderList()
+                                .forEach(leg -> leg.clearDomains().addAllDomains(names)))
+                .toBuilder()
+                .clearFaultLocations()
+                .clearLastResorts()
+                .build();
+    }
+}

@@ -1,0 +1,295 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.LinkFaults;
+import io.bulkhead.controller.parent.child.MemberLimits;
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Impairment;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.RouteLeaves;
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.routing.BoundaryTopology;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+
+/**
+ * What the successive searches of one update leave out. The first level avoids every last resort, and the last none. Those
+ * between avoid one each, so that an honest domain which the flow cannot do without does not bring a liar back in. The
+ * last is omitted if a domain has just used up its deadline. While there are {@link LinkFaults}, each search is made first
+ * without the faulty links, those inside children too. Domains are {@linkplain RouteLeaves leaf numbers}.
+ */
+final class ExclusionPolicy {
+    private static final int MAX_SINGLE_COUNT = 3;
+    private static final BitSet NO_DOMAINS = new BitSet(0);
+
+    /** What one search avoids beyond the exclusions. */
+    private record Level(BitSet domains, boolean avoidsSuspectLinks) {}
+
+    /** It excludes a domain or link on evidence that will expire. */
+    final boolean isTemporary;
+
+    private final BoundaryTopology topology;
+    private final LinkFaults linkFaults;
+    private final BitSet excludedDomains;
+    private final BitSet excludedLinks = new BitSet(0);
+    /** The links before the observers of the flow's losses. */
+    private final BitSet suspectLinks = new BitSet(0);
+
+    private final BitSet lastResorts;
+
+    /** The last resorts that a search avoids only at some of their ports, and those ports. */
+    private final Map<Integer, BitSet> suspectPortsByRegion = new TreeMap<>();
+
+    private final List<Level> levels = new ArrayList<>(1);
+
+    /** The last resorts with about the highest penalty and fault score. A domain that caused every failure is one of them. */
+    private final int[] suspects;
+
+    /** The number of {@link #levels} that avoid one of {@link #suspects}. */
+    private final int suspectLevelCount;
+
+    private boolean admitsFaultyLinks;
+    private int level;
+
+    ExclusionPolicy(ParentContext parent, DomainFaultScores scores, Flow flow, long nowNs) {
+        TrustRegistry trust = parent.trust();
+        topology = parent.topology();
+        linkFaults = trust.getLinkFaults();
+        excludedDomains = (BitSet)
+                parent.network().addDrainedDomains(trust.getExcludedLeaves()).clone();
+        lastResorts = (BitSet) trust.getLastResortLeaves().clone();
+        FailureHistory history = FailureHistory.refreshHistory(parent, scores, flow, nowNs);
+        boolean hasExclusions =
+                history != null && history.addAvoided(topology, excludedDomains, lastResorts, suspectLinks);
+        lastResorts.stream()
+                .filter(domain -> FailureHistory.getPenalty(flow, domain) < FailureHistory.LAST_RESORT_PENALTY)
+                .forEach(domain -> suspectPortsByRegion.put(domain, trust.getSuspectPorts(domain, nowNs)));
+        suspectPortsByRegion.values().removeIf(BitSet::isEmpty);
+        BitSet impairingDomains = new BitSet(0);
+        for (Flow direction : flow.getDirections()) {
+            direction.getPaths().forEach(path -> avoidImpairment(path, impairingDomains, nowNs));
+        }
+        lastResorts.or(impairingDomains);
+        lastResorts.andNot(excludedDomains);
+        admitEndpoint(parent.children().getSource(flow), flow.source);
+        admitEndpoint(parent.children().getChild(flow.destination.getDomain()), flow.destination);
+        int[] ranked = lastResorts.isEmpty()
+                ? new int[0]
+                : lastResorts.stream()
+                        .boxed()
+                        .sorted(Comparator.<Integer>comparingInt(domain -> -FailureHistory.getPenalty(flow, domain))
+                                .thenComparing(domain -> !impairingDomains.get(domain))
+                                .thenComparingDouble(domain -> -scores.getScore(domain, nowNs)))
+                        .mapToInt(Integer::intValue)
+                        .toArray();
+        suspects = selectSuspects(
+                flow, ranked, domain -> scores.hasLead(ranked[0], domain, nowNs) && scores.isFaulty(ranked[0], nowNs));
+        boolean isFaulty = hasSuspect() && scores.isFaulty(suspects[0], nowNs);
+        // The link may be the cause, and the penalty of the domain at its other end has been cleared.
+        boolean suspectsLink = hasSuspect() && !suspectLinks.isEmpty() && trust.isSuspect(suspects[0]) && !isFaulty;
+        boolean isOverdue = hasSuspect()
+                && !suspectsLink
+                && FailureHistory.isOverdue(flow, suspects[0], topology.isRegion(suspects[0]), isFaulty, nowNs);
+        isTemporary = hasExclusions || isOverdue;
+        impairingDomains.and(lastResorts);
+        int faultCount = Math.max(suspects.length, impairingDomains.cardinality());
+        List<Integer> regions = listPenalizedRegions(flow, impairingDomains);
+        addLevels(Arrays.copyOf(ranked, faultCount), regions, true);
+        // The fault may be deep inside a region, and every other path may need the link.
+        boolean admitsSuspectLinks = topology.hasRegions() && faultCount > 0 && !suspectLinks.isEmpty();
+        if (admitsSuspectLinks) {
+            addLevels(Arrays.copyOf(ranked, faultCount), regions, false);
+        }
+        suspectLevelCount = levels.size();
+        if (!isOverdue) {
+            addLevels(Arrays.copyOf(ranked, Math.min(ranked.length, MAX_SINGLE_COUNT)), List.of(), true);
+            addLevel(NO_DOMAINS, List.of(), true);
+            addLevel(NO_DOMAINS, List.of(), !admitsSuspectLinks || flow.isCompliant());
+        }
+    }
+
+    private void avoidImpairment(Path path, BitSet impairingDomains, long nowNs) {
+        Impairment impairment = path.findImpairment();
+        if (impairment == null || impairment.isFoundByChild() || path.route == null) {
+            return;
+        }
+        RouteLeaves leaves = new RouteLeaves(topology, path.route, nowNs);
+        int[] located = leaves.listSuspects(impairment.fromIndex(), impairment.toIndex());
+        for (int domain : located) {
+            impairingDomains.set(domain);
+            suspectPortsByRegion.remove(topology.getOwner(domain));
+        }
+        int link =
+                leaves.findSuspectLink(Math.min(Math.max(1, impairment.toIndex()), path.route.links.length), located);
+        // Only a flow that has compliant paths can afford to exclude it.
+        if (path.flow.isCompliant() && link != RouteLeaves.NO_LINK) {
+            suspectLinks.set(link);
+        }
+    }
+
+    private void admitEndpoint(Child child, EndpointEntry endpoint) {
+        lastResorts.clear(child.number);
+        MemberLimits.Limit member = child.isRegion ? child.memberLimits.findLimit(endpoint) : null;
+        if (member != null) {
+            lastResorts.clear(topology.findLeaf(member.id()));
+            excludedDomains.clear(topology.findLeaf(member.id()));
+        }
+    }
+
+    private static int[] selectSuspects(Flow flow, int[] ranked, IntPredicate isExplained) {
+        int count = 0;
+        while (count < ranked.length
+                && !isExplained.test(ranked[count])
+                && FailureHistory.getPenalty(flow, ranked[count])
+                        >= Math.max(
+                                FailureHistory.LAST_RESORT_PENALTY,
+                                FailureHistory.getPenalty(flow, ranked[0]) - FailureHistory.LAST_RESORT_PENALTY)) {
+            count++;
+        }
+        return Arrays.copyOf(ranked, count);
+    }
+
+    /**
+     * Returns the transit regions whose domains have failed the flow, the costliest first. A lying region can name another
+     * domain for each attempt, so the flow goes around it if it can.
+     */
+    private List<Integer> listPenalizedRegions(Flow flow, BitSet impairingDomains) {
+        if (!topology.hasRegions()) {
+            return List.of();
+        }
+        Map<Integer, Integer> penalties = new TreeMap<>();
+        FailureHistory.listPenalizedDomains(flow)
+                .forEach(domain -> penalties.merge(
+                        topology.getOwner(domain),
+                        topology.isMember(domain) ? FailureHistory.getPenalty(flow, domain) : 0,
+                        Integer::sum));
+        impairingDomains.stream()
+                .filter(topology::isMember)
+                .forEach(domain -> penalties.merge(topology.getOwner(domain), 1, Integer::sum));
+        return penalties.keySet().stream()
+                .filter(region -> penalties.getOrDefault(region, 0) > 0 && !flow.hasEndpointIn(region))
+                .sorted(Comparator.comparing(penalties::get).reversed())
+                .toList();
+    }
+
+    private void addLevels(int[] singles, List<Integer> regions, boolean avoidsSuspectLinks) {
+        addLevel(lastResorts, regions, avoidsSuspectLinks);
+        regions.forEach(region -> addLevel(NO_DOMAINS, List.of(region), avoidsSuspectLinks));
+        addLevel(lastResorts, List.of(), avoidsSuspectLinks);
+        for (int single : singles) {
+            addLevel(NO_DOMAINS, List.of(single), avoidsSuspectLinks);
+        }
+    }
+
+    private void addLevel(BitSet domains, List<Integer> otherDomains, boolean avoidsSuspectLinks) {
+        Level added = new Level((BitSet) domains.clone(), avoidsSuspectLinks);
+        otherDomains.forEach(added.domains()::set);
+        if (!levels.contains(added)) {
+            levels.add(added);
+        }
+    }
+
+    void excludeLink(int link) {
+        excludedLinks.set(link);
+    }
+
+    void excludeDomain(int domain) {
+        excludedDomains.set(domain);
+    }
+
+    /** Returns whether the first search avoids {@code domain}, and a later one may not. */
+    boolean isLastResort(int domain) {
+        return levels.get(0).domains().get(domain);
+    }
+
+    boolean hasSuspect() {
+        return suspects.length > 0;
+    }
+
+    boolean avoidsFaultyLinks() {
+        return !admitsFaultyLinks && linkFaults.hasFaults();
+    }
+
+    BitSet getAvoidedLinks(boolean excludesImpairedLinks) {
+        if (suspectLinks.isEmpty() && suspectPortsByRegion.isEmpty() && !linkFaults.hasFaults()) {
+            return excludedLinks;
+        }
+        BitSet avoided = linkFaults.addAvoidedLinks(excludedLinks, avoidsFaultyLinks(), excludesImpairedLinks);
+        if (levels.get(level).avoidsSuspectLinks()) {
+            avoided.or(suspectLinks);
+        }
+        suspectPortsByRegion.forEach((region, ports) -> {
+            if (levels.get(level).domains().get(region)) {
+                avoided.or(ports);
+            }
+        });
+        return avoided;
+    }
+
+    private BitSet getAvoidedLeaves() {
+        if (levels.get(level).domains().isEmpty()) {
+            return excludedDomains;
+        }
+        BitSet avoided = (BitSet) levels.get(level).domains().clone();
+        suspectPortsByRegion.keySet().forEach(avoided::clear);
+        avoided.or(excludedDomains);
+        return avoided;
+    }
+
+    /** Returns the children that may carry no transit leg. */
+    BitSet getAvoidedDomains() {
+        BitSet avoided = getAvoidedLeaves();
+        return avoidsMembers() ? avoided.get(0, topology.getDomainCount()) : avoided;
+    }
+
+    /** Returns whether the search avoids something in or next to a region, and cannot name that as the cause of its failure. */
+    boolean hidesCause() {
+        return avoidsMembers() || (topology.hasRegions() && !suspectLinks.isEmpty());
+    }
+
+    private boolean avoidsMembers() {
+        return Math.max(excludedDomains.length(), levels.get(level).domains().length()) > topology.getDomainCount();
+    }
+
+    /** Returns {@code spec}, with the avoided domains of regions among its {@code exclude_domains}. */
+    FlowSpec excludeMembers(FlowSpec spec) {
+        return avoidsMembers()
+                ? spec.toBuilder()
+                        .addAllExcludeDomains(getAvoidedLeaves().stream()
+                                .filter(topology::isMember)
+                                .mapToObj(topology::getLeafId)
+                                .toList())
+                        .build()
+                : spec;
+    }
+
+    /** Returns the child with the highest penalty if the flow needs each of the suspects, or -1. */
+    int findUnavoidableSuspect() {
+        return hasSuspect() && level >= suspectLevelCount && !topology.isMember(suspects[0]) ? suspects[0] : -1;
+    }
+
+    /** Admits other last resorts, or returns false if no further search is allowed. */
+    boolean advanceLevel(boolean hasAvoidedFaultyLinks) {
+        admitsFaultyLinks = hasAvoidedFaultyLinks;
+        if (!hasAvoidedFaultyLinks && level + 1 == levels.size()) {
+            return false;
+        }
+        level += hasAvoidedFaultyLinks ? 0 : 1;
+        return true;
+    }
+
+    /** Avoids every last resort again. */
+    void resetLevel() {
+        admitsFaultyLinks = false;
+        level = 0;
+    }
+}
