@@ -15,8 +15,14 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class InventoryUpdateTest {
+    private static final String WITH_LAN = TWO_DOMAINS.replace("\"ip\": \"10.0.0.1\"", """
+            "prefixes": ["10.0.2.0/24"], "gateway_ip": "10.0.2.1", "vlan_id": 5,
+            "hosts": [{"ip": "10.0.2.9", "mac": "02:00:00:00:00:01"}]""");
+
     private final Path root;
     private final ParentInventory parent;
     private final DomainInventory north;
@@ -129,6 +135,27 @@ final class InventoryUpdateTest {
 
         assertThat(InventoryDiff.compare(north, update.north)).hasSize(3).noneMatch(InventoryChange::isDisruptive);
         assertThat(InventoryDiff.compare(parent, update.parent)).isNotEmpty().noneMatch(InventoryChange::isDisruptive);
+    }
+
+    @Test
+    void devicesOfLanChangeInService() throws IOException {
+        Update update = renumber(WITH_LAN.replace("02:00:00:00:00:01", "02:00:00:00:00:02")
+                .replace("10.0.2.1", "10.0.2.2")
+                .replace("\"hosts\"", "\"next_hop_mac\": \"02:00:00:00:00:03\", \"hosts\""));
+
+        assertThat(InventoryDiff.compare(renumber(WITH_LAN).north, update.north))
+                .singleElement()
+                .matches(change -> !change.isDisruptive());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/24, /23", "'\"vlan_id\": 5', '\"vlan_id\": 6'"})
+    void prefixOrVlanOfLanIsDisruptive(String oldText, String newText) throws IOException {
+        Update update = renumber(WITH_LAN.replace(oldText, newText));
+
+        assertThat(InventoryDiff.compare(renumber(WITH_LAN).north, update.north))
+                .singleElement()
+                .matches(InventoryChange::isDisruptive);
     }
 
     @Test

@@ -90,25 +90,9 @@ class ConsoleIT extends GatewayTestBase {
 
     @Test
     void requestsFlowAfterShowingValidationError() throws Exception {
-        signIn(ADMIN_TOKEN);
-        clickButton("Request flow");
-        Map.of(
-                        "id",
-                        "f1",
-                        "source",
-                        "pmu-1",
-                        "destination",
-                        "pdc-1",
-                        "port",
-                        "4713",
-                        "bandwidth_kbps",
-                        "256",
-                        "max_latency_us",
-                        "20000",
-                        "diversity",
-                        "nod")
-                .forEach((name, value) ->
-                        findElement("dialog [name=" + name + "]").sendKeys(value));
+        fillFlowForm();
+        findElement("dialog [name=port]").sendKeys("4713");
+        findElement("dialog [name=diversity]").sendKeys("nod");
         findElement("dialog .primary").click();
         awaitText("dialog .error", "diversity 'nod'");
 
@@ -120,6 +104,47 @@ class ConsoleIT extends GatewayTestBase {
                 .containsExactly(Diversity.NODE);
         cluster.refuseFlows(List.of("f1"), MARKUP);
         awaitText("#details", "latency_bound: " + MARKUP);
+    }
+
+    @Test
+    void requestsIcmpFlowWithoutThePortOfAnotherProtocol() {
+        fillFlowForm();
+        findElement("dialog [name=port]").sendKeys("4713");
+        findElement("dialog [name=protocol]").sendKeys("icmp");
+        findElement("dialog .primary").click();
+
+        awaitText("#details", "pmu-1 › pdc-1, icmp");
+    }
+
+    @Test
+    void requestsEthernetStream() {
+        fillFlowForm();
+        findElement("dialog [name=protocol]").sendKeys("ethernet");
+        findElement("dialog [name='ethernet.destination_mac']").sendKeys("01:0c:cd:01:00:01");
+        findElement("dialog [name='ethernet.vlan_id']").sendKeys("0");
+        findElement("dialog [name='ethernet.pcp']").sendKeys("4");
+        findElement("dialog .primary").click();
+
+        awaitText("#details", "ethernet/0x88b8 to 01:0c:cd:01:00:01 vlan 0 pcp 4");
+    }
+
+    /** Opens the form, and fills the fields that every protocol requires. */
+    private void fillFlowForm() {
+        signIn(ADMIN_TOKEN);
+        clickButton("Request flow");
+        Map.of(
+                        "id",
+                        "f1",
+                        "source",
+                        "pmu-1",
+                        "destination",
+                        "pdc-1",
+                        "bandwidth_kbps",
+                        "256",
+                        "max_latency_us",
+                        "20000")
+                .forEach((name, value) ->
+                        findElement("dialog [name=" + name + "]").sendKeys(value));
     }
 
     @Test
