@@ -93,7 +93,7 @@ final class PairSearch {
         graph = finderGraph;
         rootLimits = constraints;
         SearchHints hints = finderGraph.hints;
-        if ((hints.bottleneck != null && isBottleneck(hints.bottleneck))
+        if ((hints.bottleneck != null && finderGraph.view.id.equals(hints.viewId) && isBottleneck(hints.bottleneck))
                 || findings.corrections.stream()
                         .anyMatch(correction ->
                                 correction.domain() == hints.bottleneckDomain && isBottleneck(correction))) {
@@ -177,6 +177,7 @@ final class PairSearch {
         queue.clear();
         obstacles = proof;
         SearchHints hints = Objects.requireNonNull(graph).hints;
+        hints.viewId = graph.view.id;
         hints.bottleneck = null;
         hints.bottleneckDomain = BoundaryTopology.NO_DOMAIN;
         return hints;

@@ -96,7 +96,7 @@ final class Planner {
                 problem != null && problem.requests().equals(requests) && problem.isForPair() == search.needsPair();
         this.earlier = isSameProblem ? earlier : Shortage.NONE;
         if (isSameProblem && problem != null) {
-            search.hints.copyFrom(problem.hints(), earlier.refusal != null);
+            search.hints.copyFrom(problem.hints());
         }
         assumePremises();
     }

@@ -9,16 +9,21 @@ final class SearchHints {
     /** A long search has finished first from the destination. */
     boolean prefersBackward;
 
-    /** How a path avoids a risk that all paths had. It is valid only in the same topology. */
+    /** How a path avoids a risk that all paths had. */
     @Nullable
     UnaryOperator<PathConstraints> bottleneck;
+
+    /** The {@link TopologyView#id} of the only view in which {@link #bottleneck} means something. */
+    @Nullable
+    Object viewId;
 
     /** A domain of which one correction alone has left no pair. */
     int bottleneckDomain = BoundaryTopology.NO_DOMAIN;
 
-    void copyFrom(SearchHints other, boolean isSameTopology) {
+    void copyFrom(SearchHints other) {
         prefersBackward = other.prefersBackward;
-        bottleneck = isSameTopology ? other.bottleneck : null;
+        bottleneck = other.bottleneck;
+        viewId = other.viewId;
         bottleneckDomain = other.bottleneckDomain;
     }
 }

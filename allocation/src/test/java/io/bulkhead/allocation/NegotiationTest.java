@@ -273,6 +273,29 @@ class NegotiationTest {
         assertRefusal(routeFlow(simulation, createFlow("a1", "c2", 150)), RefusalReason.LATENCY_BOUND, "0.4 ms");
     }
 
+    /** Every path crosses the switch b1, which the refusal remembers as a port group of domain b. */
+    @Test
+    void repeatsARefusalWithoutTheDomainOfItsBottleneck() {
+        SimulatedNetwork simulation = new NetworkBuilder()
+                .addLink("a1", "b1", 100)
+                .addLink("a1", "c1", 100)
+                .addLink("c1", "b1", 100)
+                .addLink("b1", "d1", 100)
+                .addLink("b1", "e1", 100)
+                .addLink("e1", "d1", 100)
+                .build();
+        Negotiation.Options options = new Negotiation.Options(List.of(), null, false, new BitSet(), new BitSet());
+        Step.Refused refused = (Step.Refused) new Negotiation(createFlow("a1", "d1", 900, Diversity.NODE), options)
+                .advance(simulation.getView(), simulation.boundaryResidualsKbps);
+        simulation.failDomain(
+                Objects.requireNonNull(simulation.topology.findDomain("b")).getNumber());
+
+        Step step = Objects.requireNonNull(refused.shortage().createRecheck())
+                .advance(simulation.getView(), simulation.boundaryResidualsKbps);
+
+        assertThat(((Step.Refused) step).refusal().getReason()).isEqualTo(RefusalReason.DOMAIN_UNAVAILABLE);
+    }
+
     @Test
     void searchesAgainWhenAnAskWasNotSent() {
         SimulatedNetwork simulation = createDiamond();
