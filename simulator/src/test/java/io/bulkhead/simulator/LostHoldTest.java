@@ -2,12 +2,15 @@ package io.bulkhead.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +34,61 @@ class LostHoldTest {
             return commands;
         };
         return fixture;
+    }
+
+    /** The flows start on p and q, which are then cut off. The only pair that remains needs x, which has room for one flow. */
+    private static ChainFixture createDetourFixture() {
+        return new ChainFixture("100 a p e", "110 a q e", "900 a e", "900/100 a x e");
+    }
+
+    private static FlowSpec.Builder createDiverseFlow(ChainFixture fixture, int priority) {
+        return fixture.createFlow("a", "e")
+                .setSource(NetworkBuilder.getEndpointId("a", 1))
+                .setDestination(NetworkBuilder.getEndpointId("e", 0))
+                .setPriority(priority)
+                .addDiversity(Diversity.LINK);
+    }
+
+    /** Domain x reports the hold of {@code flow} as lost, for its first {@code lossCount} requests. */
+    private void cutPaths(ChainFixture fixture, FlowSpec flow, int lossCount) {
+        long flowKey = fixture.getRecord(flow).getKey();
+        Script script = fixture.liar.getScript("x");
+        script.commandFilter = commands -> {
+            requestedKeys.addAll(commands.getReserves().getFlowKeysList());
+            return commands;
+        };
+        script.reportFilter = report -> Collections.frequency(requestedKeys, flowKey) > lossCount
+                ? report
+                : report.toBuilder().addLostHolds(flowKey).build();
+        fixture.cutLink("a-p");
+        fixture.cutLink("a-q");
+        fixture.runForMs(2);
+    }
+
+    @Test
+    void disconnectedFlowWhosePairKeepsLosingItsHoldsGetsOnePathFirst() {
+        ChainFixture fixture = createDetourFixture();
+        FlowSpec flow = fixture.putFlow(createDiverseFlow(fixture, 6), DEADLINE_MS);
+
+        cutPaths(fixture, flow, Integer.MAX_VALUE);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(flow))).isBetween(5L, 100L);
+    }
+
+    @Test
+    void standbyThatFollowsASinglePathPrecedesALowerPriority() {
+        ChainFixture fixture = createDetourFixture();
+        FlowSpec urgent = fixture.putFlow(createDiverseFlow(fixture, 6), DEADLINE_MS);
+        FlowSpec degraded = fixture.putFlow(createDiverseFlow(fixture, 3).addExcludeDomains("q"), DEADLINE_MS);
+        // The first path's probe is late, and so is the second update.
+        fixture.dropPackets(false, wire -> wire.equals(fixture.getWire("a-e")));
+        fixture.scheduler.schedule(400 * ChainFixture.MS, () -> fixture.dropPackets(false, wire -> false));
+
+        cutPaths(fixture, urgent, 2);
+        fixture.runForMs(3 * DEADLINE_MS);
+
+        assertThat(fixture.getRecord(urgent).getPathsList()).hasSize(2);
+        assertThat(fixture.getRecord(degraded).getPathsList()).hasSize(1);
     }
 
     @ParameterizedTest

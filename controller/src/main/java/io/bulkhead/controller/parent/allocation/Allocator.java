@@ -46,6 +46,11 @@ public final class Allocator<T extends Demand> {
         /** A domain of the candidate has no session, or has ended the hold after the grant or too often. */
         void onDomainAbsent(T demand, int domain, long nowNs);
 
+        /** Returns the negotiation for the first path alone, of a demand that {@link Demand#seeksPairBeforeSinglePath}. */
+        default @Nullable RoundSearch startSinglePath(T demand) {
+            throw new IllegalStateException("the demand seeks no pair before a single path");
+        }
+
         default void onRoundAnswered(T demand, int lastDomain) {}
 
         /** The grant that follows has waited {@code waitNs} on the word of a transit domain. */
@@ -64,6 +69,9 @@ public final class Allocator<T extends Demand> {
 
     /** How often a demand loses its holds on a child's word, before that counts as a failure of the child. */
     private static final int MAX_LOSS_COUNT = 8;
+
+    /** How often a disconnected flow's pair loses its capacity before the flow seeks one path, at its own rank. */
+    private static final int MAX_PAIR_LOSS_COUNT = 2;
 
     final HoldLedger holds;
     final UnresolvedDemand unresolved;
@@ -289,6 +297,7 @@ public final class Allocator<T extends Demand> {
         if (!demand.holdsNothing() && !(holds.tryHold(demand, ask.directedLinks()) && cuts.hasRoom(ask.charge()))) {
             RoundSearch negotiation = Objects.requireNonNull(demand.negotiation);
             holds.release(demand);
+            demand.capacityLossCount++;
             negotiation.discardHolds();
             negotiation.recordContention(holds.copyAvailableKbps(demand.holdRank));
             queueDemand(demand);
@@ -364,6 +373,7 @@ public final class Allocator<T extends Demand> {
     /** Releases the holds of a demand that has not been granted, and has it searched again with what it has learned. */
     private void revokeHolds(T demand) {
         releaseHolds(demand);
+        demand.capacityLossCount++;
         demand.hasLostHolds = true;
         demand.round = null;
         if (demand.state == State.ASKED || demand.state == State.AGREED) {
@@ -407,6 +417,9 @@ public final class Allocator<T extends Demand> {
                 if (demand.negotiation == null) {
                     remainingStartCount--;
                     demand.setNegotiation(listener.startDemand(demand, nowNs));
+                } else if (demand.holdRank != demand.rank && demand.capacityLossCount >= MAX_PAIR_LOSS_COUNT) {
+                    releaseHolds(demand);
+                    demand.setNegotiation(listener.startSinglePath(demand));
                 }
                 if (demand.negotiation != null) {
                     demands.add(demand);

@@ -84,6 +84,9 @@ public abstract class Demand {
     /** The next search must not rely on the holds of the last round. */
     boolean hasLostHolds;
 
+    /** How often other demands have taken capacity that it had found. */
+    int capacityLossCount;
+
     /** How often a child has ended its hold, and since when. */
     int lossCount;
 

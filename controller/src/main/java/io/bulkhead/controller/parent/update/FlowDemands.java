@@ -108,6 +108,21 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
         allocator.parkDemand(demand);
     }
 
+    /** Has less urgent flows leave capacity for the standby of a flow that {@code update} reconnects with one path. */
+    void expectStandby(Update update) {
+        int rank = update.demand.getRank();
+        FlowTask task = FlowTask.of(update.flow);
+        if (update.isSinglePath
+                && update.flow.isDiverse()
+                && rank < Ranks.REPAIR_COUNT
+                && task.demandedNs != FlowTask.NOT_DEMANDED
+                && task.expectedStandby == null) {
+            task.expectedStandby = new FlowDemand(update.flow, Ranks.toStandbyRank(rank));
+            allocator.beginContention(task.expectedStandby, task.demandedNs);
+            allocator.parkDemand(task.expectedStandby);
+        }
+    }
+
     private FlowDemand getOrCreateDemand(Flow flow, long nowNs) {
         FlowTask task = FlowTask.of(flow);
         int rank = computeRank(flow);
@@ -115,6 +130,10 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
             return task.demand;
         }
         endDemand(flow);
+        if (task.expectedStandby != null) {
+            allocator.endDemand(task.expectedStandby);
+            task.expectedStandby = null;
+        }
         FlowDemand demand = new FlowDemand(flow, rank);
         task.demand = demand;
         task.demandedNs = Math.min(task.demandedNs, nowNs);

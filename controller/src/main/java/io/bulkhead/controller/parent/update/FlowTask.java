@@ -20,6 +20,10 @@ final class FlowTask implements Flow.Attachment {
     @Nullable
     FlowDemand demand;
 
+    /** Stands for the demand that will follow the installation of a diverse flow's first path. */
+    @Nullable
+    FlowDemand expectedStandby;
+
     /** Since when the flow has lacked both paths and a final refusal, over all its demands. */
     long demandedNs = NOT_DEMANDED;
 

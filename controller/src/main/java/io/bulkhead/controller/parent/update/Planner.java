@@ -153,6 +153,12 @@ final class Planner implements Allocator.Listener<FlowDemand> {
         return flow == null ? null : FlowTask.of(flow.owner).demand;
     }
 
+    @Override
+    public @Nullable Negotiation startSinglePath(FlowDemand demand) {
+        demand.getUpdate().isSinglePath = true;
+        return createNegotiation(demand.getUpdate());
+    }
+
     private void beginNegotiation(Update update) {
         Negotiation negotiation = createNegotiation(update);
         if (negotiation != null) {
@@ -212,10 +218,6 @@ final class Planner implements Allocator.Listener<FlowDemand> {
         updates.cancelUpdate(update);
         FlowTask.of(update.flow).failedUpdateCount++;
         context.schedule.postponeFlow(update.flow, context.parent.getTimeNs() + delayNs);
-    }
-
-    private static boolean maySeekSinglePath(Update update) {
-        return !update.isSinglePath && update.flow.isDiverse() && update.flow.lacksUsablePath();
     }
 
     /** Only a first attempt is escalated, and only if the group above can see that the flow lacks paths. */
@@ -312,6 +314,7 @@ final class Planner implements Allocator.Listener<FlowDemand> {
             refuseUpdate(update, NO_BETTER_PATH, false, nowNs);
         } else if (move == null || move.acceptPaths(agreed.newPaths())) {
             context.timeline.recordPhase(update.flow, RerouteTimeline.Phase.RESERVED, nowNs);
+            demands.expectStandby(update);
             installer.prepareUpdate(update, agreed, nowNs);
         } else {
             updates.cancelUpdate(update);
@@ -386,7 +389,7 @@ final class Planner implements Allocator.Listener<FlowDemand> {
             beginNegotiation(update);
         } else if (update.restoration != null) {
             restoreNextPath(update);
-        } else if (maySeekSinglePath(update)) {
+        } else if (update.demand.seeksPairBeforeSinglePath()) {
             refusals.publishRefusal(flow, refused.refusal());
             update.isSinglePath = true;
             update.exclusions.resetLevel();
