@@ -67,9 +67,6 @@ public final class Allocator<T extends Demand> {
 
     private static final int DEFERRED_SEARCHES_PER_TASK = 8;
 
-    /** How often a demand loses its holds on a child's word, before that counts as a failure of the child. */
-    private static final int MAX_LOSS_COUNT = 8;
-
     /** How often a disconnected flow's pair loses its capacity before the flow seeks one path, at its own rank. */
     private static final int MAX_PAIR_LOSS_COUNT = 2;
 
@@ -330,6 +327,7 @@ public final class Allocator<T extends Demand> {
         if (round.equals(demand.round)) {
             demand.round = null;
             demand.answeredRound = round;
+            demand.lastRoundNs = parent.deadlines().getWaitNs(demand.roundStartNs);
             queueDemand(demand);
             listener.onRoundAnswered(demand, lastDomain);
         }
@@ -348,11 +346,12 @@ public final class Allocator<T extends Demand> {
                 || demand.findOutstandingDomain(other -> other == domain) >= 0) {
             return;
         }
-        demand.firstLossNs = Math.min(demand.firstLossNs, nowNs);
+        // A loss costs the flow a round. The time in the parent's queues is not the domain's fault.
+        long deadlineNs = parent.getSettings().deadlineNs();
+        long roundNs =
+                demand.round == null ? demand.lastRoundNs : parent.deadlines().getWaitNs(demand.roundStartNs);
         if (demand.state == State.IDLE
-                || ++demand.lossCount > MAX_LOSS_COUNT
-                || parent.deadlines().getWaitNs(demand.firstLossNs)
-                        > parent.getSettings().deadlineNs() * 3 / 4) {
+                || demand.addLostTime(domain, Math.max(roundNs, deadlineNs / 16)) > deadlineNs * 3 / 4) {
             setState(demand, State.IDLE);
             listener.onDomainAbsent(demand, domain, nowNs);
         } else {

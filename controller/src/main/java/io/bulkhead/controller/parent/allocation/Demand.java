@@ -7,6 +7,8 @@ import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.controller.parent.child.Round;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.routing.Ranks;
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -87,10 +89,11 @@ public abstract class Demand {
     /** How often other demands have taken capacity that it had found. */
     int capacityLossCount;
 
-    /** How often a child has ended its hold, and since when. */
-    int lossCount;
+    /** The duration of its last complete round, without the parent's congestion. */
+    long lastRoundNs;
 
-    long firstLossNs = Long.MAX_VALUE;
+    /** By domain: what the holds that it has ended have cost. Null before the first. */
+    private @Nullable Int2LongMap lostTimesNs;
 
     /** Its directed boundary links, and then those of the reverse direction. */
     int[] heldLinks = IntArrays.EMPTY_ARRAY;
@@ -191,6 +194,14 @@ public abstract class Demand {
 
     public boolean hasDomain(int domain) {
         return domains.get(domain);
+    }
+
+    /** Returns the new total of {@code domain}. */
+    long addLostTime(int domain, long durationNs) {
+        if (lostTimesNs == null) {
+            lostTimesNs = new Int2LongArrayMap();
+        }
+        return lostTimesNs.mergeLong(domain, durationNs, Long::sum);
     }
 
     void clearFreeBandwidths() {
