@@ -1,0 +1,60 @@
+# The order of rank
+
+**Problem.** With [one allocator](allocator.md), 326 standbys of the simulated fiber cut had lost their capacity to a lower priority, and the model of revocation
+failed once a link had room for two flows. A fifth of the flows waited most of a deadline for their grant.
+
+Figures are single runs of `wolders` in the simulator, without plans, with message delays up to 25 ms and no CPU time. A throwaway audit of the switches' tables counts the inversions
+2 s after the cut. It seeks only a partner for the surviving path, and also counts capacity that moved paths have freed. The first three rows have the scenario's requests, the others none.
+
+## Causes
+
+| Who had taken the capacity | Why |
+| --- | --- |
+| The new standby of a disconnected flow, in over half of the cases | It had the rank of the first path. The fiber cut disconnects 4,700 diverse flows. |
+| A local flow, in about 45% | The same, and a refused local flow took freed capacity at once, while the parent's flows needed a report, a scan and a round. |
+| Any hold on freed capacity | Conditions and dry runs counted less urgent holds as taken, so the urgent flow never heard of the room. |
+| A hold that the claimant had named | The release and the second request were a round apart. Some flows named victims 8 times and were then refused. |
+
+## Each change
+
+| Change | Inversions | Time of the grants, p50 / p80 / p99 ms | Revocations |
+| --- | ---: | --- | ---: |
+| Before | 326 | 207 / 601 / 1,225 | 2,326 |
+| Pairs at the standby's rank, early revocation on boundary links, fresh free bandwidths | 132 | 778 / 973 / 1,318 | 8,380 |
+| Free bandwidths and conditions that count less urgent holds as free | 95 | 587 / 965 / 1,390 | 9,040 |
+| The child ends the holds itself | 94 | 408 / 556 / 1,292 | 8,593 |
+| Dry runs by rank; the parent retries refused local flows; local flows displace the parent's holds | 52 | 388 / 518 / 1,338 | 6,054 |
+| One path after two losses | 52 | 352 / 549 / 1,592 | 7,064 |
+| The standby after one path counts as unresolved, with the new refusals | 17 | 372 / 960 / 1,600 | 7,211 |
+
+None of the last 17 is disconnected. **The wait did not get shorter.** In the last row, 99% of the commits take 1.82 s, against 1.62 s before.
+
+After a lost carrier, the last row's code grants nearly all disconnected flows within 1 s, and has 11 inversions at 2 s, none disconnected. That says little about standbys: the audit found room for 9,000 refused ones
+at that time, as it did before. Without the limit of two losses, 59 flows that fitted had no path at 2 s, and 6 more had lost it to lower priorities, also at priority 6.
+
+One real run of the fifth row had no inversion, but nothing had been committed 2 s after its cut, and a switch host stalled. It shows nothing.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| The rank of a disconnected flow's pair | The standby's, with one path as the fallback | Always two updates: 11% more of them, and on real processes the second starts after the deadline. A rank for each side of a hold: the parent's search would need two ledgers. Priority alone: it breaks the design's order. |
+| Who ends a displaced hold? | The child. The race with the grant is closed by reporting the loss before the acknowledgement. | Overbooking with named victims: each claimant must name the victims of all earlier ones. |
+| Stale free bandwidths | The child reports the values that more urgent holds have lowered. | A clearance by the child costs every flow a round. |
+| A child that keeps ending holds | Each loss costs it the repeated round, and at least a sixteenth of a deadline. | The time since the first loss: it includes the parent's queues, and blamed honest domains for thousands of flows of a lost carrier. |
+| Refused local flows | The parent retries them, and the domain only without a session. | A second watch of full links in the domain |
+
+## Wrong guesses
+
+- **Fresh values would shorten the wait.** They tripled the median. Shortest paths fill one link after another, so most flows cross some link that ends up full. Only the last holds of a link need to wait.
+- **A pair can be sought until it is refused.** In a shortage, a pair that is held as a standby is displaced in every round, while its flow has no path.
+- **A flow need not wait beyond its own first deadline.** That gained 10 ms at p99, since the allowance for congestion extends both, and raised the inversions from 52 to 83.
+- **A displaced local standby can queue its flow again.** Two flows then displaced each other until the deadline.
+
+## Open
+
+1. **The tail.** Links that fill are few, but over 1% of the flows are among their last holders. They wait while any more urgent flow is unresolved, and retries of provisional refusals keep a few Mbit/s
+   unresolved until 1.6 s. Most waits are for transit legs, which are compared with the demand of the whole network. A comparison by cut would be exact where a domain has detours.
+2. **Freed capacity.** A refused flow counts as unresolved only once it has been relieved. A less urgent flow can be granted in between, which is the cause of the sampled inversions that remain.
+3. **A region** relays its children's lower free bandwidths, but does not report those of its own boundary links again.
+4. **A claimant displaces holds although another domain rejects it** in the same round.
