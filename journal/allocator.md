@@ -73,10 +73,9 @@ Now a cancelled update charges the domain that it waits for, and that limit depe
    8 s after that cut, while the retries were still catching up. An earlier simulated run ended with 2,500 that the throwaway check could place and a fresh negotiation could not.
    That is untraced; at a quarter of the size, the domains' ledgers equal their tables. The order fails there too: 8,000 refused standbys would have fitted without
    those of lower priorities, and so would 100 disconnected flows of priorities 1 to 3. Item 3 and the deadline are the likely causes.
-2. **The tail of a cut.** A fifth of the flows are on nearly full links, and wait until the last urgent negotiation in their domain ends. A child could report its free bandwidth
-   in proportion to the link's share of the storm, or send fresh values for the holds that wait. That would also end the stale values that the model finds.
-3. **A disconnected diverse flow's standby has the rank of its first path,** and takes capacity from more urgent standbys. It needs a rank for each path of a hold.
+2. **The tail of a cut:** see [the order of rank](order-of-rank.md#open).
+3. **Ranks of standbys, and who revokes:** [the order of rank](order-of-rank.md) replaces the first two decisions above.
 4. **A deadline still cancels.** An alternative in parallel needs two holds for one flow key. `RerouteBoundTest.flowIsReroutedBesideFourFlappingDomains` and
    `FalseRefusalTest.slowHonestRegionCausesNoRefusalBesideAFullDomain` wait for that, and blame is still charged to a region, not to the domain in it.
 5. **Plans** use the allocator for their negotiations, but keep their own order, evictions and withholding, with their pinned tests.
-6. **The work around the allocator** is still one object at a time: about 44 µs of the parent's thread for each flow, simulated. `StalePathTest` needs a credit in `PortLoads`.
+6. **The work around the allocator** is still one object at a time: about 44 µs of the parent's thread for each flow, simulated.

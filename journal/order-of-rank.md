@@ -29,10 +29,12 @@ Figures are single runs of `wolders` in the simulator, without plans, with messa
 
 None of the last 17 is disconnected. **The wait did not get shorter.** In the last row, 99% of the commits take 1.82 s, against 1.62 s before.
 
-After a lost carrier, the last row's code grants nearly all disconnected flows within 1 s, and has 11 inversions at 2 s, none disconnected. That says little about standbys: the audit found room for 9,000 refused ones
-at that time, as it did before. Without the limit of two losses, 59 flows that fitted had no path at 2 s, and 6 more had lost it to lower priorities, also at priority 6.
+After a lost carrier, the last row's code grants 99% of the disconnected flows of priorities 1 to 6 within 0.9 s, and none is an inversion. **The order of its standbys fails:** 3 s after the cut, 6,156 refused ones would fit without
+lower priorities, and 107,971 flows are installed, against 110,502 before. The retries are still running then, and 3,538 more fit. The likely cause is item 2 below. Without the limit of two losses, 59 flows that fitted had no path at 2 s, and 6 more had lost it to lower priorities, also at priority 6.
 
-One real run of the fifth row had no inversion, but nothing had been committed 2 s after its cut, and a switch host stalled. It shows nothing.
+**Real processes got slower.** In single runs of the fiber cut with the fifth row's code, among other changes, the median from a search's start to its grant rose from 0.65 to 1.3 s, and that of the
+reroute from 2.3 to 3.2 s; p99 was 3.8 and 4.6 s, against 3.5 and 3.9 s. A round takes about 0.4 s there, so the likely cause is that most flows wait their whole deadline. The checker found no inversion
+in another such run, but nothing had been committed 2 s after its cut. The last two rows have not run on real processes.
 
 ## Decisions
 
@@ -55,6 +57,7 @@ One real run of the fifth row had no inversion, but nothing had been committed 2
 
 1. **The tail.** Links that fill are few, but over 1% of the flows are among their last holders. They wait while any more urgent flow is unresolved, and retries of provisional refusals keep a few Mbit/s
    unresolved until 1.6 s. Most waits are for transit legs, which are compared with the demand of the whole network. A comparison by cut would be exact where a domain has detours.
-2. **Freed capacity.** A refused flow counts as unresolved only once it has been relieved. A less urgent flow can be granted in between, which is the cause of the sampled inversions that remain.
+2. **Freed capacity.** A refused flow counts as unresolved only once it has been relieved. A less urgent flow can be granted in between, as in the sampled inversions of the fiber cut.
+   After a lost carrier, 12,000 flows are refused, half of them within 0.3 s, beside holds that are released later. Their retries take seconds, and lower priorities wait one.
 3. **A region** relays its children's lower free bandwidths, but does not report those of its own boundary links again.
 4. **A claimant displaces holds although another domain rejects it** in the same round.
