@@ -88,6 +88,29 @@ final class ApiCommandsIT {
     }
 
     @Test
+    void reportsEachReceiverOfAStream() throws IOException {
+        String put = "flow put values --replace --source pmu --group-ip 239.1.1.1 --protocol udp --port 9 --wait 60s"
+                + " --bandwidth-kbps 64 --max-latency-us 50000 ";
+        assertThat(runApiCommand(1, put + "--destinations pdc,pcd")).contains("destinations 'pcd'");
+        runApiCommand(0, put + "--destination pdc");
+        runApiCommand(0, put + "--destinations pdc");
+
+        assertThat(readJson("flow get values").path("receivers").findValuesAsText("state"))
+                .containsExactly("installed");
+        assertThat(runApiCommand(0, "flow get values")).contains("pdc: installed, ok");
+        assertThat(runApiCommand(0, "flow list --destination pdc")).containsOnlyOnce("values");
+        assertThat(readJson("flow trace values").path("paths").findValuesAsText("destination"))
+                .containsExactly("pdc");
+
+        runApiCommand(0, put + "--destinations pdc --diversity link");
+        assertThat(runApiCommand(1, "flow switchover values")).contains("destination", "required");
+        runApiCommand(0, "flow switchover values --destination pdc");
+        assertThat(runApiCommand(0, "flow history values")).contains("pdc", "installed");
+        assertThat(runApiCommand(0, "flow delete values")).contains("Deleted values");
+        assertThat(runApiCommand(0, "flow list")).doesNotContain("values");
+    }
+
+    @Test
     void importsNothingFromInvalidSheetAndChangesNothingOnRerun() throws IOException {
         String sheet = """
                 Planned flows

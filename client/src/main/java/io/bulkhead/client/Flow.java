@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param latencyErrorUs by how much the proven latency is below {@code measuredLatencyUs}
  * @param sharedSrlgs the SRLGs that both paths cross, of those that the parent knows
  * @param confirmedBy the domains or regions on whose word it is deleted
- * @param paths the active path, then the standby
+ * @param paths the active path, then the standby; empty with {@code receivers}
+ * @param receivers one for each of the specification's {@code destinations}
  */
 public record Flow(
         String id,
@@ -43,7 +44,23 @@ public record Flow(
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> sharedSrlgs,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> confirmedBy,
         List<Path> paths,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Receiver> receivers,
         long changedAtMs) {
+
+    /** The fields are those of a flow with one destination. */
+    public record Receiver(
+            String destination,
+            FlowState state,
+            @Nullable RefusalReason reason,
+            @Nullable String detail,
+            boolean forwarding,
+            Health health,
+            @Nullable String healthCause,
+            @Nullable String healthDetail,
+            int measuredLossPpm,
+            @Nullable Integer measuredLatencyUs,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> sharedSrlgs,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Path> paths) {}
 
     /** An end-to-end path, as the parent sees it. {@code role} is {@code active} or {@code standby}. */
     public record Path(String role, List<String> domains, List<String> boundaryLinks, int latencyUs) {}

@@ -273,6 +273,7 @@ paths:
       summary: Make a flow's standby active, and its active path the standby, without loss
       description: 409 unless the flow is installed, and has a standby that works and crosses no drained element.
       parameters:
+        - {name: destination, in: query, schema: {type: string}, description: The receiver. Required if the flow has `destinations`.}
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdempotencyKey"
       responses:
@@ -687,11 +688,16 @@ components:
 
     FlowSpec:
       type: object
-      required: [source, destination, bandwidth_kbps, max_latency_us]
+      required: [source, bandwidth_kbps, max_latency_us]
       properties:
         id: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$", description: Defaults to the ID in the path.}
         source: {type: string, description: An endpoint.}
-        destination: {type: string, description: Another endpoint.}
+        destination: {type: string, description: Another endpoint. Required without `destinations`.}
+        destinations:
+          type: array
+          maxItems: 16
+          items: {type: string}
+          description: The receivers of a flow with `ethernet` or `group_ip`, in place of `destination`. Each has its own paths, state and health.
         protocol:
           description: Required without `ethernet`. A number takes all packets of that IP protocol, so 6 takes every TCP port.
           oneOf:
@@ -797,8 +803,27 @@ components:
         latency_error_us: {type: integer, nullable: true, description: By how much the proven latency is below `measured_latency_us`.}
         shared_srlgs: {type: array, items: {type: string}, description: A warning. Both paths cross these SRLGs. A trace also shows those inside one domain.}
         confirmed_by: {type: array, items: {type: string}, description: The domains or regions on whose word the flow is `deleted`.}
-        paths: {type: array, items: {$ref: "#/components/schemas/FlowPath"}}
+        paths: {type: array, items: {$ref: "#/components/schemas/FlowPath"}, description: Empty with `destinations`.}
+        receivers: {type: array, items: {$ref: "#/components/schemas/Receiver"}, description: One for each of `destinations`.}
         changed_at_ms: {type: integer, format: int64}
+
+    Receiver:
+      type: object
+      description: The fields are those of a flow with one destination. An event has only those that it has for the flow.
+      required: [destination, state, forwarding, health]
+      properties:
+        destination: {type: string}
+        state: {$ref: "#/components/schemas/FlowState"}
+        reason: {$ref: "#/components/schemas/RefusalReason"}
+        detail: {type: string, nullable: true}
+        forwarding: {type: boolean}
+        health: {$ref: "#/components/schemas/FlowHealth"}
+        health_cause: {$ref: "#/components/schemas/HealthCause"}
+        health_detail: {type: string, nullable: true}
+        measured_loss_ppm: {type: integer}
+        measured_latency_us: {type: integer, nullable: true}
+        shared_srlgs: {type: array, items: {type: string}}
+        paths: {type: array, items: {$ref: "#/components/schemas/FlowPath"}}
 
     FlowPath:
       type: object
@@ -837,6 +862,7 @@ components:
         health: {$ref: "#/components/schemas/FlowHealth"}
         health_cause: {$ref: "#/components/schemas/HealthCause"}
         cause: {$ref: "#/components/schemas/ChangeCause"}
+        receivers: {type: array, items: {$ref: "#/components/schemas/Receiver"}}
 
     FlowHistory:
       type: object
@@ -849,6 +875,7 @@ components:
       type: object
       required: [changed_at_ms, revision, state, cause, paths]
       properties:
+        destination: {type: string, nullable: true, description: The receiver. Null without `destinations`.}
         changed_at_ms: {type: integer, format: int64}
         revision: {type: integer, format: int64}
         state: {$ref: "#/components/schemas/FlowState"}
@@ -1269,6 +1296,7 @@ components:
       type: object
       required: [role, probe, latency_us, boundary_links, legs]
       properties:
+        destination: {type: string, nullable: true, description: The receiver. Null without `destinations`.}
         role: {type: string, enum: [active, standby]}
         probe:
           type: string

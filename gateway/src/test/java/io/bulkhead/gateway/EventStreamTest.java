@@ -57,16 +57,26 @@ class EventStreamTest extends GatewayTestBase {
         String id = cluster.putFlows(1).get(0);
         streams.add(cluster.createClient().openEventStream(0, recorder));
         assertThat(events.take())
-                .isEqualTo(new FlowEvent(1, id, 1, FlowState.PENDING, null, false, Health.DOWN, "not_installed"));
+                .isEqualTo(new FlowEvent(
+                        1, id, 1, FlowState.PENDING, null, false, Health.DOWN, "not_installed", List.of()));
         cluster.installFlows(List.of(id));
-        assertThat(events.take()).isEqualTo(new FlowEvent(2, id, 1, FlowState.INSTALLED, null, true, Health.OK, null));
+        assertThat(events.take())
+                .isEqualTo(new FlowEvent(2, id, 1, FlowState.INSTALLED, null, true, Health.OK, null, List.of()));
 
         cluster.stopGateway(0);
         cluster.refuseFlows(List.of(id), "too far");
 
         assertThat(events.take())
                 .isEqualTo(new FlowEvent(
-                        3, id, 1, FlowState.REFUSED, RefusalReason.LATENCY_BOUND, false, Health.DOWN, "not_installed"));
+                        3,
+                        id,
+                        1,
+                        FlowState.REFUSED,
+                        RefusalReason.LATENCY_BOUND,
+                        false,
+                        Health.DOWN,
+                        "not_installed",
+                        List.of()));
         assertThat(resetCount).hasValue(0);
     }
 

@@ -169,6 +169,7 @@ final class FlowCsv {
                 .anyMatch(column -> column.field().member() != null);
         for (FlowField field : absentFields) {
             if (field.isRequired()
+                    && !(field.equals(FlowField.DESTINATION) && !absentFields.contains(FlowField.DESTINATIONS))
                     && !(hasEthernet && (field.equals(FlowField.PROTOCOL) || field.equals(FlowField.PORT)))) {
                 throw new IOException("line " + lineNumber + ": the header lacks column " + field.getName()
                         + FlowColumn.describeUnits(field));

@@ -37,6 +37,8 @@ record FlowField(FieldDescriptor descriptor, @Nullable FieldDescriptor member) {
     private static final Map<String, FlowField> BY_NAME =
             ALL.stream().collect(Collectors.toUnmodifiableMap(FlowField::getName, Function.identity()));
     static final FlowField DIVERSITY = fromNumber(FlowSpec.DIVERSITY_FIELD_NUMBER);
+    static final FlowField DESTINATION = fromNumber(FlowSpec.DESTINATION_FIELD_NUMBER);
+    static final FlowField DESTINATIONS = fromNumber(FlowSpec.DESTINATIONS_FIELD_NUMBER);
     static final FlowField PROTOCOL = fromNumber(FlowSpec.PROTOCOL_FIELD_NUMBER);
     static final FlowField PORT = fromNumber(FlowSpec.PORT_FIELD_NUMBER);
 
@@ -70,6 +72,7 @@ record FlowField(FieldDescriptor descriptor, @Nullable FieldDescriptor member) {
     /** Returns whether the other fields of {@code spec} leave a place for this one. */
     private boolean appliesTo(FlowSpecOrBuilder spec) {
         return switch (descriptor.getNumber()) {
+            case FlowSpec.DESTINATION_FIELD_NUMBER -> spec.getDestinationsCount() == 0;
             case FlowSpec.PROTOCOL_FIELD_NUMBER -> !spec.hasEthernet();
             case FlowSpec.PORT_FIELD_NUMBER -> !spec.hasEthernet() && IpProtocols.hasPort(spec.getProtocol());
             default -> true;

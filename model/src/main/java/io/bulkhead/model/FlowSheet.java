@@ -34,8 +34,10 @@ public final class FlowSheet {
                     && spec.getDestination().equals(storedSpec.getDestination())
                     && PacketMatches.formatService(spec).equals(PacketMatches.formatService(storedSpec));
             for (FieldDescriptor field : omittedFields) {
+                // A row without destinations has a destination in their place.
                 boolean isKept = field.isRepeated()
-                        || (storedSpec.hasField(field)
+                        ? field.getNumber() != FlowSpec.DESTINATIONS_FIELD_NUMBER
+                        : (storedSpec.hasField(field)
                                 && !SERVICE_FIELDS.contains(field.getName())
                                 && (hasSameService || !ADDRESS_FIELDS.contains(field.getName())));
                 if (isKept) {

@@ -37,10 +37,7 @@ public final class FlowSpecs {
     static FlowSpec validate(FlowSpec request, FieldErrors errors) {
         errors.runCheck(() -> validateId("id", request.getId()));
         errors.runCheck(() -> validateId("source", request.getSource()));
-        errors.runCheck(() -> validateId("destination", request.getDestination()));
-        if (request.getSource().equals(request.getDestination())) {
-            errors.addError("destination", request.getDestination(), "must differ from source");
-        }
+        Receivers.checkSpec(request, errors);
         FlowSpec spec = MatchRules.checkSpec(request, errors);
         errors.checkRange("bandwidth_kbps", spec.getBandwidthKbps(), 1, MAX_BANDWIDTH_KBPS);
         errors.checkRange("max_latency_us", spec.getMaxLatencyUs(), 1, MAX_LATENCY_US);
@@ -66,10 +63,14 @@ public final class FlowSpecs {
         if (isDuplicated(spec) && spec.getDiversityCount() == 0) {
             return validate(spec.toBuilder().addDiversity(Diversity.LINK).build());
         }
-        if (isStrictlyIncreasing(spec.getDiversityList()) && isStrictlyIncreasing(spec.getExcludeDomainsList())) {
+        if (isStrictlyIncreasing(spec.getDestinationsList())
+                && isStrictlyIncreasing(spec.getDiversityList())
+                && isStrictlyIncreasing(spec.getExcludeDomainsList())) {
             return spec;
         }
         return spec.toBuilder()
+                .clearDestinations()
+                .addAllDestinations(new TreeSet<>(spec.getDestinationsList()))
                 .clearDiversity()
                 .addAllDiversity(new TreeSet<>(spec.getDiversityList()))
                 .clearExcludeDomains()

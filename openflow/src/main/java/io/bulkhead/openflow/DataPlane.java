@@ -84,6 +84,19 @@ public interface DataPlane {
             this(sourceEndpoint, 0, IpProtocol.ANY, 0, false, packets);
         }
 
+        /** Returns {@code PacketMatch.receiver}, or 0. Matches that differ only in this share their entries and their meter. */
+        public long getReceiver() {
+            return packets == null ? 0 : packets.getReceiver();
+        }
+
+        public FlowMatch withReceiver(long receiver) {
+            return packets == null || receiver == getReceiver()
+                    ? this
+                    : new FlowMatch(
+                            sourceEndpoint,
+                            packets.toBuilder().setReceiver(receiver).build());
+        }
+
         /** Returns null unless the packets are an Ethernet stream or IP multicast. */
         public @Nullable EthernetHeader findStreamHeader() {
             return packets == null ? null : PacketMatches.findStreamHeader(packets);

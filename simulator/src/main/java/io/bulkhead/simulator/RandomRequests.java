@@ -4,6 +4,7 @@ import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.Protection;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Network;
@@ -61,7 +62,11 @@ final class RandomRequests {
             FlowSpec spec = flows.remove(scheduler.getRandom().nextInt(flows.size()));
             switch (choice) {
                 case 3, 4 -> deleteFlow(spec);
-                case 5 -> putFlow(drawMatch(spec.toBuilder()));
+                case 5 ->
+                    putFlow(
+                            PacketMatches.isStream(spec) && scheduler.drawChance(0.7)
+                                    ? RandomStations.drawReceivers(scheduler, network, spec.toBuilder())
+                                    : drawMatch(spec.toBuilder()));
                 case 6 ->
                     putFlow(spec.toBuilder()
                             .setBidirectional((spec.getBidirectional() ^ scheduler.drawChance(0.3))
@@ -74,7 +79,9 @@ final class RandomRequests {
     }
 
     List<FlowSpec> getFlows() {
-        return List.copyOf(flows);
+        return flows.stream()
+                .flatMap(flow -> Receivers.listFlows(flow).stream())
+                .toList();
     }
 
     void deleteAllFlows() {
@@ -83,6 +90,9 @@ final class RandomRequests {
     }
 
     private void putFlow(FlowSpec.Builder spec) {
+        if (spec.getDestinationsCount() > 0) {
+            spec.clearDiversityGroup();
+        }
         flows.add(spec.build());
         operator.putFlow(spec.build());
     }
@@ -98,6 +108,7 @@ final class RandomRequests {
         // Endpoints are in order of their domains, so the next one is often in the same domain.
         int offset = scheduler.drawChance(0.3) ? 1 : scheduler.getRandom().nextInt(1, endpoints.size());
         spec.setSource(endpoints.get(sourceIndex).id())
+                .clearDestinations()
                 .setDestination(
                         endpoints.get((sourceIndex + offset) % endpoints.size()).id())
                 .setProtocol(scheduler.drawChance(0.5) ? IpProtocol.UDP : IpProtocol.TCP)
@@ -105,6 +116,9 @@ final class RandomRequests {
                 .setPort(++lastPort);
         if (hasSubstations) {
             RandomStations.drawMatch(scheduler, network, spec);
+            if (PacketMatches.isStream(spec.build())) {
+                RandomStations.drawReceivers(scheduler, network, spec);
+            }
         }
         return spec;
     }

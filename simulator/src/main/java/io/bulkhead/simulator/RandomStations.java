@@ -4,6 +4,7 @@ import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.LanHost;
 import io.bulkhead.model.Prefix;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.match.IpProtocols;
 import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.model.match.Prefixes;
@@ -13,12 +14,16 @@ import io.bulkhead.model.network.Network;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Station LANs, and flows with the matches that they allow. No two of those overlap, so the parent must accept each. */
 final class RandomStations {
     private static final int FIRST_PREFIX = 11 << 24;
     private static final int HOST_COUNT = 8;
+    private static final int MAX_RECEIVER_COUNT = 5;
 
     /** Above that of UDP. */
     private static final int FIRST_PROTOCOL_NUMBER = 18;
@@ -75,9 +80,8 @@ final class RandomStations {
                 .clearGroupIp()
                 .clearEthernet()
                 .clearProtocolNumber();
-        boolean isSamePort = source.switchId().equals(destination.switchId()) && source.port() == destination.port();
         int choice = scheduler.getRandom().nextInt(10);
-        if (choice < 2 && !isSamePort) {
+        if (choice < 2 && !isSamePort(source, destination)) {
             spec.clearProtocol().clearPort().setEthernet(drawHeader(scheduler, serial));
         } else if (choice < 3) {
             spec.clearProtocol().setGroupIp(239 << 24 | serial);
@@ -87,6 +91,31 @@ final class RandomStations {
             IpProtocols.setNumber(spec.clearPort(), FIRST_PROTOCOL_NUMBER + serial);
         }
         spec.setBidirectional(spec.getBidirectional() && !PacketMatches.isStream(spec.build()));
+    }
+
+    /** Gives a stream some of its present receivers, and some new ones. */
+    static FlowSpec.Builder drawReceivers(Scheduler scheduler, Network network, FlowSpec.Builder spec) {
+        Endpoint source = network.getEndpoint(spec.getSource());
+        List<String> previous = Receivers.listDestinations(spec.build());
+        NavigableSet<String> receivers = new TreeSet<>(Set.of(scheduler.drawElement(previous)));
+        previous.stream().filter(unused -> scheduler.drawChance(0.7)).forEach(receivers::add);
+        for (int count = scheduler.getRandom().nextInt(3);
+                count > 0 && receivers.size() < MAX_RECEIVER_COUNT;
+                count--) {
+            Endpoint receiver = scheduler.drawElement(network.endpoints());
+            if (!isSamePort(source, receiver)
+                    && receivers.stream().noneMatch(id -> isSamePort(network.getEndpoint(id), receiver))) {
+                receivers.add(receiver.id());
+            }
+        }
+        spec.clearDestination().clearDestinations();
+        return receivers.size() == 1 && scheduler.drawChance(0.7)
+                ? spec.setDestination(receivers.first())
+                : spec.addAllDestinations(receivers);
+    }
+
+    private static boolean isSamePort(Endpoint first, Endpoint second) {
+        return first.switchId().equals(second.switchId()) && first.port() == second.port();
     }
 
     private static EthernetHeader drawHeader(Scheduler scheduler, int serial) {

@@ -33,9 +33,13 @@ final class FlowHistoryCommand extends ApiCommand {
     }
 
     private static String formatPaths(JsonNode entry) {
-        return entry.path("paths")
-                .valueStream()
-                .map(path -> FlowText.formatPathWithLinks(ApiJson.MAPPER.convertValue(path, Flow.Path.class)))
-                .collect(Collectors.joining("; "));
+        String receiver = entry.hasNonNull("destination")
+                ? "to " + entry.path("destination").asText() + ": "
+                : "";
+        return receiver
+                + entry.path("paths")
+                        .valueStream()
+                        .map(path -> FlowText.formatPathWithLinks(ApiJson.MAPPER.convertValue(path, Flow.Path.class)))
+                        .collect(Collectors.joining("; "));
     }
 }

@@ -7,6 +7,7 @@ import com.google.common.math.LongMath;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.Receivers;
 import java.io.IOException;
 import java.math.RoundingMode;
 import java.util.HashMap;
@@ -17,7 +18,11 @@ import java.util.Map;
 final class FlowLimitCheck {
     private FlowLimitCheck() {}
 
-    static void checkLimits(BulkheadClient client, List<FlowSpec> newFlows, long newExclusionCount) throws IOException {
+    static void checkLimits(BulkheadClient client, List<FlowSpec> newRequests, long newExclusionCount)
+            throws IOException {
+        List<FlowSpec> newFlows = newRequests.stream()
+                .flatMap(request -> Receivers.listFlows(request).stream())
+                .toList();
         JsonNode limits = client.getJson("/v1/limits", Map.of());
         int exclusionFlowCount = Math.toIntExact(
                 LongMath.divide(newExclusionCount, FlowLimits.EXCLUSIONS_PER_FLOW, RoundingMode.CEILING));

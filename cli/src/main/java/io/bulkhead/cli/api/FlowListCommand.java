@@ -22,7 +22,7 @@ final class FlowListCommand extends ApiCommand {
                 .addColumn("STATE", flow -> EnumNames.formatName(flow.state()))
                 .addColumn("REASON", FlowText::formatReason)
                 .addColumn("SOURCE", flow -> flow.spec().getSource())
-                .addColumn("DESTINATION", flow -> flow.spec().getDestination())
+                .addColumn("DESTINATION", flow -> FlowText.formatDestinations(flow.spec()))
                 .addColumn("PORT", flow -> FlowText.formatPort(flow.spec()))
                 .addColumn("KBPS", flow -> flow.spec().getBandwidthKbps())
                 .addColumn("PRIORITY", flow -> flow.spec().getPriority())

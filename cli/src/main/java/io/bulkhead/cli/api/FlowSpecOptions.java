@@ -19,8 +19,15 @@ final class FlowSpecOptions {
     @Option(names = "--source", required = true, paramLabel = "ENDPOINT", description = "Where packets enter.")
     private String source;
 
-    @Option(names = "--destination", required = true, paramLabel = "ENDPOINT", description = "Where packets leave.")
-    private String destination;
+    @Option(names = "--destination", paramLabel = "ENDPOINT", description = "Where packets leave.")
+    private String destination = "";
+
+    @Option(
+            names = "--destinations",
+            split = ",",
+            paramLabel = "ENDPOINT",
+            description = "In place of --destination: up to 16 receivers of an Ethernet stream or of IP multicast.")
+    private List<String> destinations = List.of();
 
     @Mixin
     private MatchOptions match;
@@ -73,6 +80,7 @@ final class FlowSpecOptions {
                 .setId(id)
                 .setSource(source)
                 .setDestination(destination)
+                .addAllDestinations(destinations)
                 .setBandwidthKbps(bandwidthKbps)
                 .setMaxLatencyUs(maxLatencyUs)
                 .setPriority(priority)

@@ -6,7 +6,10 @@ import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Flow;
 import io.bulkhead.model.FlowSpecs;
 import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -16,9 +19,19 @@ final class FlowSwitchoverCommand extends ApiCommand {
     @Parameters(paramLabel = "ID", description = "The flow's ID.")
     private String id;
 
+    @Option(
+            names = "--destination",
+            paramLabel = "ENDPOINT",
+            description = "The receiver, in a flow with destinations.")
+    private @Nullable String receiver;
+
     @Override
     protected int execute(BulkheadClient client) throws IOException {
-        JsonNode flow = client.sendJson("POST", "/v1/flows/" + FlowSpecs.validateId("id", id) + "/switchover", null);
+        JsonNode flow = client.sendJson(
+                "POST",
+                "/v1/flows/" + FlowSpecs.validateId("id", id) + "/switchover",
+                receiver == null ? Map.of() : Map.of("destination", receiver),
+                null);
         printResult(
                 flow,
                 () -> FlowText.describeFlow(ApiJson.MAPPER.convertValue(flow, Flow.class))

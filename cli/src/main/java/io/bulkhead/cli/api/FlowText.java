@@ -1,9 +1,11 @@
 package io.bulkhead.cli.api;
 
 import io.bulkhead.client.Flow;
+import io.bulkhead.client.Health;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.match.PacketMatches;
 import java.math.BigDecimal;
@@ -11,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Describes flows for a terminal. */
 final class FlowText {
@@ -41,7 +44,7 @@ final class FlowText {
         addLine(
                 lines,
                 "match",
-                spec.getSource() + (spec.getBidirectional() ? " <> " : " > ") + spec.getDestination() + " "
+                spec.getSource() + (spec.getBidirectional() ? " <> " : " > ") + formatDestinations(spec) + " "
                         + PacketMatches.formatMatch(spec));
         addLine(lines, "bandwidth", spec.getBandwidthKbps() + " kbit/s");
         addLine(
@@ -61,7 +64,22 @@ final class FlowText {
             addLine(lines, path.role(), formatPathWithLinks(path));
         }
         addLine(lines, "warning", formatSrlgWarning(flow.sharedSrlgs()));
+        for (Flow.Receiver receiver : flow.receivers()) {
+            addLine(lines, "receiver", receiver.destination() + ": " + describeReceiver(receiver));
+            receiver.paths().forEach(path -> addLine(lines, "  " + path.role(), formatPathWithLinks(path)));
+            addLine(lines, "  warning", formatSrlgWarning(receiver.sharedSrlgs()));
+        }
         return lines;
+    }
+
+    private static String describeReceiver(Flow.Receiver receiver) {
+        RefusalReason reason = receiver.reason();
+        return EnumNames.formatName(receiver.state()) + ", " + formatHealth(receiver.health(), receiver.healthCause())
+                + (reason == null ? "" : ", " + EnumNames.formatName(reason) + ": " + receiver.detail());
+    }
+
+    static String formatDestinations(FlowSpec spec) {
+        return String.join(",", Receivers.listDestinations(spec));
     }
 
     /** Returns an empty string if {@code sharedSrlgs} is empty. */
@@ -78,7 +96,11 @@ final class FlowText {
     }
 
     static String formatHealth(Flow flow) {
-        return EnumNames.formatName(flow.health()) + (flow.healthCause() == null ? "" : ":" + flow.healthCause());
+        return formatHealth(flow.health(), flow.healthCause());
+    }
+
+    private static String formatHealth(Health health, @Nullable String cause) {
+        return EnumNames.formatName(health) + (cause == null ? "" : ":" + cause);
     }
 
     static String formatPort(FlowSpec spec) {

@@ -40,7 +40,10 @@ final class FlowTraceCommand extends ApiCommand {
     }
 
     private void printPath(JsonNode path) {
-        printLine(path.path("role").asText() + ": probe "
+        String receiver = path.hasNonNull("destination")
+                ? " to " + path.path("destination").asText()
+                : "";
+        printLine(path.path("role").asText() + receiver + ": probe "
                 + path.path("probe").asText().replace('_', ' '));
         for (int index = 0; index < path.path("legs").size(); index++) {
             if (index > 0) {

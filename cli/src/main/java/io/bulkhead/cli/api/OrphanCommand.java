@@ -77,7 +77,8 @@ public final class OrphanCommand {
                     .toList();
             List<FlowSpec> specs =
                     requests.stream().map(Orphan::spec).filter(Objects::nonNull).toList();
-            FlowFiles.writeFlows(file, specs);
+            // Each receiver of a stream is an orphan with the same request.
+            FlowFiles.writeFlows(file, specs.stream().distinct().toList());
             printMessage("Exported " + specs.size() + " of " + requests.size() + " lost requests to " + file
                     + (specs.size() < requests.size() ? "; the others are known only by their matches" : ""));
         }

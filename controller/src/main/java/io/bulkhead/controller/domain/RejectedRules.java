@@ -17,7 +17,6 @@ import io.bulkhead.openflow.SwitchCapacity.RejectedRule;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,7 +71,10 @@ final class RejectedRules {
             } else if (rule.id() instanceof IngressId ingress) {
                 withdrawIngress(ingress, rule);
             } else if (rule.id() instanceof ClassifierId classifier) {
-                withdrawFlow(flows.findFlow(classifier.match()));
+                List.copyOf(flows.getFlowsAt(switchNumber)).stream()
+                        .filter(flow ->
+                                flow.getSharedMatch().equals(classifier.match().withReceiver(0)))
+                        .forEach(this::withdrawFlow);
             }
         }
         if (rules.stream().anyMatch(rule -> rule.id() instanceof StreamId)) {
@@ -92,12 +94,10 @@ final class RejectedRules {
     }
 
     /** The admission counts no classifier or stream, so a delay keeps the next search from repeating the attempt at once. */
-    private void withdrawFlow(@Nullable IngressFlow flow) {
-        if (flow != null) {
-            context.admission.startBackoff(flow, false);
-            failures.removeRejectedPaths(flow, flow.programmedPaths, false);
-            flow.adoptedEntryCount = flow.paths.size();
-        }
+    private void withdrawFlow(IngressFlow flow) {
+        context.admission.startBackoff(flow, false);
+        failures.removeRejectedPaths(flow, flow.programmedPaths, false);
+        flow.adoptedEntryCount = flow.paths.size();
     }
 
     private void withdrawIngress(IngressId id, RejectedRule rule) {

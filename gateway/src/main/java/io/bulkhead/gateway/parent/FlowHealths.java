@@ -7,12 +7,16 @@ import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowHealth.Cause;
 import io.bulkhead.protocol.FlowHealth.Level;
 import io.bulkhead.protocol.FlowRecord;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the parent's evidence about a flow with what its state and paths imply. */
 public final class FlowHealths {
     public static final List<Level> LEVELS = List.of(Level.OK, Level.DEGRADED, Level.DOWN, Level.UNKNOWN);
+
+    /** The least severe first. A flow is only as healthy as its worst receiver. */
+    private static final List<Level> SEVERITIES = List.of(Level.OK, Level.DEGRADED, Level.UNKNOWN, Level.DOWN);
 
     private static final FlowHealth NOT_INSTALLED = createHealth(Level.DOWN, Cause.NOT_INSTALLED);
     private static final FlowHealth PATH_FAILED = createHealth(Level.DOWN, Cause.PATH_FAILED);
@@ -25,6 +29,12 @@ public final class FlowHealths {
         FlowHealth reported = flow.getHealth();
         if (flow.getState() == FlowState.DELETED) {
             return NOT_INSTALLED;
+        }
+        if (flow.getReceiversCount() > 0) {
+            return flow.getReceiversList().stream()
+                    .map(FlowHealths::computeHealth)
+                    .max(Comparator.comparingInt(health -> SEVERITIES.indexOf(health.getLevel())))
+                    .orElseThrow();
         }
         if (!isForwarding(reported)) {
             return reported;

@@ -1,6 +1,7 @@
 package io.bulkhead.gateway.parent;
 
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.protocol.FlowFeed;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
@@ -48,6 +49,7 @@ public final class FlowMirror {
 
     private final Map<String, Slot> slots = new HashMap<>();
     private final NavigableMap<String, Slot> sortedSlots = new TreeMap<>();
+    private final JoinedFlows joinedFlows = new JoinedFlows();
     private final List<LogEntry> log = new ArrayList<>();
     private final Deque<LogEntry> deletions = new ArrayDeque<>();
     private final int[] stateCounts = new int[FlowState.values().length];
@@ -82,6 +84,11 @@ public final class FlowMirror {
     /** Leaves out deleted flows. */
     public int getFlowCount(FlowHealth.Level level) {
         return healthCounts[level.getNumber()];
+    }
+
+    /** Returns the records that the parent stores for {@code flow}: those of its receivers, or its own. */
+    public static List<FlowRecord> listParts(FlowRecord flow) {
+        return flow.getReceiversCount() == 0 ? List.of(flow) : flow.getReceiversList();
     }
 
     public @Nullable FlowRecord findFlow(String id) {
@@ -132,10 +139,17 @@ public final class FlowMirror {
         if (feed.hasGaps()) {
             gaps = feed.getGaps();
         }
-        feed.getFlowsList().forEach(this::applyRecord);
+        List<FlowRecord> changed = new ArrayList<>(feed.getFlowsCount());
+        for (FlowRecord flow : feed.getFlowsList()) {
+            FlowRecord record = flow.getSequence() > sequence ? joinRecord(flow) : null;
+            if (record != null) {
+                applyRecord(record);
+                changed.add(record);
+            }
+        }
         sequence = Math.max(sequence, feed.getSequence());
         hasMore = feed.getHasMore();
-        listeners.forEach(listener -> listener.onFlowsChanged(feed.getFlowsList()));
+        listeners.forEach(listener -> listener.onFlowsChanged(changed));
         purgeDeletions(feed.getPurgedSequence());
         if (log.size() > 2 * slots.size() + MIN_COMPACTION_SIZE) {
             log.removeIf(entry -> !entry.isCurrent());
@@ -147,6 +161,7 @@ public final class FlowMirror {
         sortedSlots.clear();
         log.clear();
         deletions.clear();
+        joinedFlows.clear();
         Arrays.fill(stateCounts, 0);
         Arrays.fill(healthCounts, 0);
         exclusionCount = 0;
@@ -155,10 +170,14 @@ public final class FlowMirror {
         listeners.forEach(listener -> listener.onChangesLost(Long.MAX_VALUE));
     }
 
+    private @Nullable FlowRecord joinRecord(FlowRecord flow) {
+        return joinedFlows.isPart(flow)
+                ? joinedFlows.addPart(
+                        flow, findFlow(Receivers.getRequestId(flow.getSpec().getId())))
+                : flow;
+    }
+
     private void applyRecord(FlowRecord record) {
-        if (record.getSequence() <= sequence) {
-            return;
-        }
         String id = record.getSpec().getId();
         Slot slot = slots.get(id);
         if (slot == null) {
@@ -181,13 +200,16 @@ public final class FlowMirror {
     private void adjustCounts(FlowRecord record, int increment) {
         stateCounts[record.getState().getNumber()] += increment;
         if (record.getState() != FlowState.DELETED) {
-            exclusionCount += (long) increment * record.getSpec().getExcludeDomainsCount();
+            exclusionCount += (long) increment
+                    * record.getSpec().getExcludeDomainsCount()
+                    * Math.max(1, record.getReceiversCount());
             healthCounts[FlowHealths.computeHealth(record).getLevelValue()] += increment;
         }
     }
 
     private void purgeDeletions(long throughSequence) {
         purgedSequence = Math.max(purgedSequence, throughSequence);
+        joinedFlows.purgeDeletions(purgedSequence);
         while (!deletions.isEmpty() && deletions.getFirst().sequence() <= purgedSequence) {
             LogEntry entry = deletions.removeFirst();
             if (entry.isCurrent()) {

@@ -116,19 +116,14 @@ public final class EventStreams implements FlowMirror.Listener {
         ByteArrayOutputStream output = new ByteArrayOutputStream(flows.size() * EVENT_BYTES);
         try (JsonGenerator json = Json.MAPPER.createGenerator(output).setRootValueSeparator(null)) {
             for (FlowRecord flow : flows) {
-                RefusalReason reason = FlowView.findReason(flow);
-                FlowHealth health = FlowHealths.computeHealth(flow);
                 json.writeRaw("id: " + getId.applyAsLong(flow) + "\nevent: flow\ndata: ");
                 json.writeStartObject();
                 json.writeNumberField("sequence", flow.getSequence());
                 json.writeStringField("id", flow.getSpec().getId());
                 json.writeNumberField("revision", flow.getRevision());
-                json.writeStringField("state", EnumNames.formatName(flow.getState()));
-                json.writeStringField("reason", reason == null ? null : EnumNames.formatName(reason));
-                json.writeBooleanField("forwarding", FlowHealths.isForwarding(health));
-                json.writeStringField("health", EnumNames.formatName(health.getLevel()));
-                json.writeStringField("health_cause", FlowHealths.findCauseName(health));
+                writeStatus(json, flow);
                 json.writeStringField("cause", EnumNames.formatName(flow.getCause()));
+                writeReceivers(json, flow);
                 json.writeEndObject();
                 json.writeRaw("\n\n");
             }
@@ -240,5 +235,29 @@ public final class EventStreams implements FlowMirror.Listener {
             unsubscribe();
             response.end();
         }
+    }
+
+    private static void writeReceivers(JsonGenerator json, FlowRecord flow) throws IOException {
+        if (flow.getReceiversCount() == 0) {
+            return;
+        }
+        json.writeArrayFieldStart("receivers");
+        for (FlowRecord receiver : flow.getReceiversList()) {
+            json.writeStartObject();
+            json.writeStringField("destination", receiver.getSpec().getDestination());
+            writeStatus(json, receiver);
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    private static void writeStatus(JsonGenerator json, FlowRecord flow) throws IOException {
+        RefusalReason reason = FlowView.findReason(flow);
+        FlowHealth health = FlowHealths.computeHealth(flow);
+        json.writeStringField("state", EnumNames.formatName(flow.getState()));
+        json.writeStringField("reason", reason == null ? null : EnumNames.formatName(reason));
+        json.writeBooleanField("forwarding", FlowHealths.isForwarding(health));
+        json.writeStringField("health", EnumNames.formatName(health.getLevel()));
+        json.writeStringField("health_cause", FlowHealths.findCauseName(health));
     }
 }

@@ -8,6 +8,7 @@ import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
@@ -48,7 +49,8 @@ final class FlowFilter {
         });
         filter.addCondition("source", id -> flow -> flow.getSpec().getSource().equals(id));
         filter.addCondition(
-                "destination", id -> flow -> flow.getSpec().getDestination().equals(id));
+                "destination",
+                id -> flow -> Receivers.listDestinations(flow.getSpec()).contains(id));
         filter.addCondition("search", FlowFilter::createSearchCondition);
         filter.addCondition("domain", filter::createDomainCondition);
         filter.addCondition("link", filter::createLinkCondition);
@@ -69,7 +71,7 @@ final class FlowFilter {
             FlowSpec spec = flow.getSpec();
             return containsTerm.test(spec.getId())
                     || containsTerm.test(spec.getSource())
-                    || containsTerm.test(spec.getDestination());
+                    || Receivers.listDestinations(spec).stream().anyMatch(containsTerm);
         };
     }
 
@@ -88,9 +90,9 @@ final class FlowFilter {
                         || inventory.getDomainId(link.getDomainB()).equals(id));
         return flow -> usesAnyLink(flow, links)
                 || inventory.getEndpointDomainId(flow.getSpec().getSource()).equals(id)
-                || inventory
-                        .getEndpointDomainId(flow.getSpec().getDestination())
-                        .equals(id);
+                || Receivers.listDestinations(flow.getSpec()).stream()
+                        .map(inventory::getEndpointDomainId)
+                        .anyMatch(id::equals);
     }
 
     private Predicate<FlowRecord> createLinkCondition(String id) {
@@ -118,6 +120,6 @@ final class FlowFilter {
                 }
             }
         }
-        return false;
+        return flow.getReceiversList().stream().anyMatch(receiver -> usesAnyLink(receiver, numbers));
     }
 }

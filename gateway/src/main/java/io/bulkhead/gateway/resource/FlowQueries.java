@@ -19,6 +19,7 @@ import io.bulkhead.protocol.GetHistory;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -50,6 +51,7 @@ public final class FlowQueries {
             ChangeCause cause,
             @Nullable RefusalReason reason,
             @Nullable String detail,
+            @Nullable String destination,
             List<FlowView.Path> paths) {}
 
     private final ParentLink parent;
@@ -136,25 +138,31 @@ public final class FlowQueries {
 
     private Future<?> getFlowHistory(ApiRequest request) {
         String id = request.getPathId("id");
-        return parent.awaitCurrentMirror().compose(unused -> {
-            String source = requireFlow(id).getSpec().getSource();
-            return historyScans
-                    .sendRequest(
-                            request.getOwner(),
-                            GatewayMessage.newBuilder()
-                                    .setGetHistory(GetHistory.newBuilder().setFlowId(id)))
-                    .map(reply -> reply.getFlowHistory().getEntriesList().stream()
-                            .map(entry -> describeEntry(source, entry))
-                            .toList())
-                    .compose(entries -> request.sendJson(200, new History(id, entries)));
-        });
+        return parent.awaitCurrentMirror()
+                .compose(unused -> Futures.collectLists(
+                        FlowMirror.listParts(requireFlow(id)), part -> fetchHistory(request, part.getSpec())))
+                .map(entries -> entries.stream()
+                        .sorted(Comparator.comparingLong(HistoryEntry::revision))
+                        .toList())
+                .compose(entries -> request.sendJson(200, new History(id, entries)));
     }
 
-    private HistoryEntry describeEntry(String source, FlowHistory.Entry entry) {
+    private Future<List<HistoryEntry>> fetchHistory(ApiRequest request, FlowSpec flow) {
+        return historyScans
+                .sendRequest(
+                        request.getOwner(),
+                        GatewayMessage.newBuilder()
+                                .setGetHistory(GetHistory.newBuilder().setFlowId(flow.getId())))
+                .map(reply -> reply.getFlowHistory().getEntriesList().stream()
+                        .map(entry -> describeEntry(flow, entry))
+                        .toList());
+    }
+
+    private HistoryEntry describeEntry(FlowSpec flow, FlowHistory.Entry entry) {
         InventoryIndex inventory = parent.getInventory();
         String sourceDomainId = entry.hasSourceDomain()
                 ? inventory.getDomainId(entry.getSourceDomain())
-                : inventory.getEndpointDomainId(source);
+                : inventory.getEndpointDomainId(flow.getSource());
         List<FlowView.Path> paths = new ArrayList<>();
         for (FlowHistory.Path path : entry.getPathsList()) {
             String role = FlowView.Path.getRole(paths.size(), entry.getIsDuplicated());
@@ -168,6 +176,7 @@ public final class FlowQueries {
                 entry.getCause(),
                 isRefused ? entry.getRefusal().getReason() : null,
                 isRefused ? entry.getRefusal().getDetail() : null,
+                FlowView.findReceiver(flow),
                 paths);
     }
 

@@ -37,7 +37,38 @@ record FlowView(
         List<String> sharedSrlgs,
         List<String> confirmedBy,
         List<Path> paths,
+        List<Receiver> receivers,
         long changedAtMs) {
+
+    record Receiver(
+            String destination,
+            FlowState state,
+            @Nullable RefusalReason reason,
+            @Nullable String detail,
+            boolean forwarding,
+            FlowHealth.Level health,
+            @Nullable String healthCause,
+            @Nullable String healthDetail,
+            int measuredLossPpm,
+            @Nullable Integer measuredLatencyUs,
+            List<String> sharedSrlgs,
+            List<Path> paths) {
+        Receiver(FlowView flow) {
+            this(
+                    flow.spec.getDestination(),
+                    flow.state,
+                    flow.reason,
+                    flow.detail,
+                    flow.forwarding,
+                    flow.health,
+                    flow.healthCause,
+                    flow.healthDetail,
+                    flow.measuredLossPpm,
+                    flow.measuredLatencyUs,
+                    flow.sharedSrlgs,
+                    flow.paths);
+        }
+    }
 
     record Path(String role, List<String> domains, List<String> boundaryLinks, int latencyUs) {
         /** {@code index} is the path's position among its flow's, of which the first is active. */
@@ -82,7 +113,7 @@ record FlowView(
                 FlowHealths.isForwarding(health),
                 health.getLevel(),
                 FlowHealths.findCauseName(health),
-                health.getCause() == FlowHealth.Cause.DOMAIN_QUARANTINED
+                health.getCause() == FlowHealth.Cause.DOMAIN_QUARANTINED && flow.getReceiversCount() == 0
                         ? describeQuarantine(spec, inventory.getDomainId(health.getChild()), inventory)
                         : null,
                 (int) QueueModel.getMaxDelayMs(QueueClasses.fromPriority(spec.getPriority())),
@@ -92,6 +123,9 @@ record FlowView(
                 listSharedSrlgs(flow, inventory),
                 listConfirmingChildren(flow, inventory),
                 Path.listPaths(spec, flow.getPathsList(), inventory),
+                flow.getReceiversList().stream()
+                        .map(receiver -> new Receiver(create(receiver, inventory)))
+                        .toList(),
                 flow.getChangedAtMs());
     }
 
@@ -128,6 +162,11 @@ record FlowView(
                         .map(inventory::getEndpointDomainId)
                         .distinct()
                         .toList();
+    }
+
+    /** Returns null unless {@code flow} is that of one of a request's {@code destinations}. */
+    static @Nullable String findReceiver(FlowSpec flow) {
+        return flow.getDestinationsCount() == 0 ? null : flow.getDestination();
     }
 
     static @Nullable RefusalReason findReason(FlowRecord flow) {

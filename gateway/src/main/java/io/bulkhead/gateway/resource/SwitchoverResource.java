@@ -4,7 +4,11 @@ import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.ChangeSender;
 import io.bulkhead.gateway.http.ProblemException;
+import io.bulkhead.gateway.parent.FlowMirror;
 import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.OperationCommand;
@@ -33,11 +37,23 @@ public final class SwitchoverResource {
 
     private Future<?> switchOverFlow(ApiRequest request) {
         String id = request.getPathId("id");
+        String receiver = request.findParameter("destination");
+        String flowId = receiver == null ? id : Receivers.getFlowId(id, FlowSpecs.validateId("destination", receiver));
+        return parent.awaitCurrentMirror().compose(unused -> {
+            FlowRecord flow = parent.getMirror().findFlow(id);
+            if (flow != null && receiver == null && flow.getReceiversCount() > 0) {
+                throw new InvalidFieldException("destination", "", "is required for a flow with destinations");
+            }
+            return switchOverFlow(request, id, flowId);
+        });
+    }
+
+    private Future<?> switchOverFlow(ApiRequest request, String id, String flowId) {
         return sender.sendChange(
                         request,
                         GatewayMessage.newBuilder()
-                                .setCommand(OperationCommand.newBuilder().setSwitchOver(id)),
-                        ChangeSender.createAuditItem("flow.switchover", id, ""))
+                                .setCommand(OperationCommand.newBuilder().setSwitchOver(flowId)),
+                        ChangeSender.createAuditItem("flow.switchover", id, flowId.equals(id) ? "" : flowId))
                 .compose(reply -> awaitActivePath(id, reply.getOutcome().getRevision()))
                 .compose(flow -> request.sendJson(200, FlowView.create(flow, parent.getInventory())));
     }
@@ -59,8 +75,9 @@ public final class SwitchoverResource {
 
     private static boolean isActive(@Nullable FlowRecord flow, long version) {
         return flow != null
-                && flow.getPathsCount() > 0
-                && flow.getPaths(0).getVersion() == version
-                && (!flow.hasReverse() || isActive(flow.getReverse(), version));
+                && FlowMirror.listParts(flow).stream()
+                        .anyMatch(part -> part.getPathsCount() > 0
+                                && part.getPaths(0).getVersion() == version
+                                && (!part.hasReverse() || isActive(part.getReverse(), version)));
     }
 }

@@ -4,8 +4,11 @@ import io.bulkhead.gateway.domain.DomainLinks;
 import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.ChangeSender;
+import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.protocol.DomainPath;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.InteriorRequest;
@@ -19,7 +22,6 @@ import io.vertx.core.Future;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,12 @@ public final class TraceResource {
     private record Trace(String id, List<TracedPath> paths, List<String> sharedSrlgs) {}
 
     private record TracedPath(
-            String role, ProbedPath.Result probe, int latencyUs, List<String> boundaryLinks, List<TracedLeg> legs) {}
+            @Nullable String destination,
+            String role,
+            ProbedPath.Result probe,
+            int latencyUs,
+            List<String> boundaryLinks,
+            List<TracedLeg> legs) {}
 
     /** {@code problem} says why the lists are empty. */
     private record TracedLeg(
@@ -54,17 +61,35 @@ public final class TraceResource {
 
     private Future<?> traceFlow(ApiRequest request) {
         String id = request.getPathId("id");
-        return sender.queueQuery(request, OperationQuery.newBuilder().setProbeFlow(id))
-                .map(OperationReply::getProbes)
-                .compose(probes -> collectResults(
-                                probes.getPathsCount(), index -> tracePath(probes, index, isDuplicated(id)))
-                        .map(paths -> new Trace(id, paths, listSharedSrlgs(probes, paths))))
+        return parent.awaitCurrentMirror()
+                .compose(unused -> Futures.collectResults(listFlows(id), flow -> traceFlow(request, flow)))
+                .map(traces -> new Trace(
+                        id,
+                        traces.stream().flatMap(trace -> trace.paths.stream()).toList(),
+                        traces.stream()
+                                .flatMap(trace -> trace.sharedSrlgs.stream())
+                                .distinct()
+                                .toList()))
                 .compose(trace -> request.sendJson(200, trace));
     }
 
-    private boolean isDuplicated(String flowId) {
-        FlowRecord flow = parent.getMirror().findFlow(flowId);
-        return flow != null && FlowSpecs.isDuplicated(flow.getSpec());
+    private List<FlowSpec> listFlows(String id) {
+        FlowRecord flow = parent.getMirror().findFlow(id);
+        if (flow == null) {
+            throw ProblemException.forField(404, "id", id, "is not a known flow");
+        }
+        return Receivers.listFlows(flow.getSpec());
+    }
+
+    private Future<Trace> traceFlow(ApiRequest request, FlowSpec flow) {
+        return sender.queueQuery(request, OperationQuery.newBuilder().setProbeFlow(flow.getId()))
+                .map(OperationReply::getProbes)
+                .compose(probes -> Futures.collectResults(
+                                IntStream.range(0, probes.getPathsCount())
+                                        .boxed()
+                                        .toList(),
+                                index -> tracePath(flow, probes, index))
+                        .map(paths -> new Trace(flow.getId(), paths, listSharedSrlgs(probes, paths))));
     }
 
     /** Includes those inside one domain, which the parent does not know. */
@@ -86,16 +111,13 @@ public final class TraceResource {
         return srlgs;
     }
 
-    private Future<TracedPath> tracePath(ProbeResults probes, int pathIndex, boolean isDuplicated) {
+    private Future<TracedPath> tracePath(FlowSpec flow, ProbeResults probes, int pathIndex) {
         ProbedPath probed = probes.getPaths(pathIndex);
         DomainPath path = probed.getDomainPath();
-        return collectResults(
-                        path.getLegsCount(),
-                        index -> traceLeg(
-                                path.getLegs(index).getDomain(),
-                                path.getLegs(index).getLegId()))
+        return Futures.collectResults(path.getLegsList(), leg -> traceLeg(leg.getDomain(), leg.getLegId()))
                 .map(legs -> new TracedPath(
-                        FlowView.Path.getRole(pathIndex, isDuplicated),
+                        FlowView.findReceiver(flow),
+                        FlowView.Path.getRole(pathIndex, FlowSpecs.isDuplicated(flow)),
                         probed.getResult(),
                         probed.getPath().getLatencyUs(),
                         path.getLinksList(),
@@ -123,11 +145,5 @@ public final class TraceResource {
                             problem);
                 })
                 .otherwise(failure -> new TracedLeg(domain, List.of(), List.of(), List.of(), failure.getMessage()));
-    }
-
-    private static <T> Future<List<T>> collectResults(int count, IntFunction<Future<T>> operation) {
-        List<Future<T>> results = IntStream.range(0, count).mapToObj(operation).toList();
-        return Future.all(results)
-                .map(unused -> results.stream().map(Future::result).toList());
     }
 }

@@ -50,8 +50,16 @@ const describeForwarding = ({ forwarding, health }) => (forwarding ? "yes" : hea
 
 function describeHistoryEntry(entry) {
   const outcome = entry.reason ? `${entry.reason}: ${entry.detail}` : entry.paths.map(formatPath).join("; ");
-  const summary = ` after ${entry.cause.replace("_", " ")}, ${formatTime(entry.changed_at_ms)}`;
+  const summary = `${entry.destination ? ` for ${entry.destination}` : ""} after ${entry.cause.replace("_", " ")}, ${formatTime(entry.changed_at_ms)}`;
   return createElement("li", {}, createStateLabel(entry.state), summary, createHint(outcome));
+}
+
+function describeReceiver(id, receiver, createFormButton) {
+  const { destination, paths } = receiver;
+  const outcome = receiver.reason ? `${receiver.reason}: ${receiver.detail}` : paths.map(formatPath).join("; ");
+  const buttons = paths[1]?.role === "standby" ? [createFormButton(FORMS.switchOver, { id, destination })] : [];
+  const labels = [createStateLabel(receiver.state), ", ", createHealthLabel(receiver)];
+  return createElement("li", {}, `${destination}: `, ...labels, createHint(outcome), ...buttons);
 }
 
 async function describeFlow(id, topology, createFormButton) {
@@ -68,7 +76,7 @@ async function describeFlow(id, topology, createFormButton) {
     ["Confirmed by", flow.confirmed_by.join(", ")],
     ["Forwarding", describeForwarding(flow)],
     ["Reason", flow.reason ? `${flow.reason}: ${flow.detail}` : ""],
-    ["Match", `${spec.source} › ${spec.destination}, ${formatMatch(spec)}`],
+    ["Match", `${spec.source} › ${spec.destination ?? spec.destinations.join(", ")}, ${formatMatch(spec)}`],
     ["Rules", `${formatCount(spec.bandwidth_kbps)} kbit/s within ${formatLatency(spec.max_latency_us)}`],
     ["Priority", `${spec.priority} (up to ${formatCount(flow.max_queue_delay_ms)} ms in queues)`],
     ["Diversity", spec.diversity.join(", ")],
@@ -81,13 +89,14 @@ async function describeFlow(id, topology, createFormButton) {
   ]);
   const canDelete = flow.state !== "deleted" && !flow.delete_requested;
   return {
-    paths: flow.paths,
+    paths: [...flow.paths, ...flow.receivers.flatMap((receiver) => receiver.paths)],
     content: [
       definitions,
       createButtonRow(
         canDelete && flow.paths[1]?.role === "standby" && createFormButton(FORMS.switchOver, { id }),
         canDelete && createFormButton(FORMS.deleteFlow, { id, revision: flow.revision }),
       ),
+      ...createList("Receivers", flow.receivers.map((receiver) => describeReceiver(id, receiver, createFormButton))),
       ...createList("History", history.entries.toReversed().map(describeHistoryEntry)),
     ],
   };

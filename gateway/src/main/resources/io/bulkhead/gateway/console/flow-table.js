@@ -10,13 +10,21 @@ const COLUMNS = [
   { title: "State", field: "state", width: 85, formatter: (cell) => createStateLabel(cell.getValue()) },
   { title: "Health", field: "health", widthGrow: 2, formatter: (cell) => createHealthLabel(cell.getData()) },
   { title: "Source", field: "spec.source", widthGrow: 1.5 },
-  { title: "Destination", field: "spec.destination", widthGrow: 1.5 },
+  { title: "Destination", field: "spec.destination", widthGrow: 1.5, formatter: formatDestinations },
   { title: "kbit/s", field: "spec.bandwidth_kbps", width: 70, hozAlign: "right" },
   { title: "Priority", field: "spec.priority", width: 75, hozAlign: "right" },
   { title: "Active path, or reason", field: "summary", widthGrow: 5 },
 ];
 
+function formatDestinations(cell) {
+  return document.createTextNode(cell.getValue() ?? cell.getData().spec.destinations.join(", "));
+}
+
 function summarizeFlow(flow) {
+  if (flow.receivers.length > 0) {
+    const forwardingCount = flow.receivers.filter((receiver) => receiver.forwarding).length;
+    return `${flow.reason ? `${flow.reason}; ` : ""}forwarding to ${forwardingCount} of ${flow.receivers.length} receivers`;
+  }
   if (flow.health === "unknown" && flow.paths.length > 0) {
     return `${flow.reason ? `${flow.reason}; ` : ""}last confirmed on ${formatPath(flow.paths[0])}`;
   }

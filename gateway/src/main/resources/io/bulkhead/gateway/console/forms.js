@@ -44,7 +44,7 @@ export const FORMS = {
     fields: [
       { name: "id", label: "ID", required: true },
       { name: "source", label: "Source", required: true, placeholder: "endpoint" },
-      { name: "destination", label: "Destination", required: true, placeholder: "endpoint" },
+      { name: "destination", label: "Destination", required: true, placeholder: "endpoint, or a stream's receivers" },
       { name: "protocol", label: "Protocol", options: ["udp", "tcp", "icmp", "any", "number", "ethernet"] },
       { name: "protocol_number", label: "Protocol number", ...createIntegerInput(0, 255), required: true, protocols: ["number"] },
       { name: "port", label: "Port", ...createIntegerInput(1, 65535), required: true, protocols: ["udp", "tcp"] },
@@ -69,6 +69,10 @@ export const FORMS = {
     conflictMessage: "A flow with this ID already exists.",
     async submit(values, sendChange) {
       const spec = createSpec(values);
+      const destinations = splitList(spec.destination);
+      if (destinations.length > 1) {
+        Object.assign(spec, { destination: undefined, destinations });
+      }
       await sendChange("PUT", getFlowPath(spec.id), spec, { "If-None-Match": "*" });
       return { kind: "flow", id: spec.id };
     },
@@ -86,8 +90,8 @@ export const FORMS = {
     title: "Switch to standby",
     hint: "The two paths exchange their roles, without loss.",
     fields: [{ name: "id", label: "ID", readOnly: true }],
-    async submit({ id }, sendChange) {
-      await sendChange("POST", `${getFlowPath(id)}/switchover`);
+    async submit({ id, destination }, sendChange) {
+      await sendChange("POST", `${getFlowPath(id)}/switchover${destination ? `?${new URLSearchParams({ destination })}` : ""}`);
     },
   },
   drain: {

@@ -1,6 +1,7 @@
 package io.bulkhead.lab.dataplane;
 
 import io.bulkhead.lab.dataplane.replay.FlowHeaders;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.softswitch.pipeline.Frame;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
@@ -17,7 +18,9 @@ record PacketTrace(IntArrayList words) {
     private static final int COOKIE = 6;
     private static final int IS_FURTHER_COPY = 8;
     private static final int DELIVERED_HASH = 9;
-    private static final int FIRST_LINK = 10;
+    private static final int RECEIVER = 10;
+    private static final int IS_FOREIGN_COPY = 12;
+    private static final int FIRST_LINK = 13;
     private static final int INITIAL_CAPACITY = FIRST_LINK + 16;
 
     /** Bounds the trace of a packet in a forwarding loop. */
@@ -32,6 +35,7 @@ record PacketTrace(IntArrayList words) {
         words[DESTINATION] = headers.destination();
         PacketTrace trace = new PacketTrace(IntArrayList.wrap(words, FIRST_LINK));
         trace.setLong(SENT_NS, sentNs);
+        trace.setLong(RECEIVER, headers.receiver());
         frame.setAnnotations(trace.words);
     }
 
@@ -47,7 +51,14 @@ record PacketTrace(IntArrayList words) {
             long version = frame.getTunnelId() == 0 ? frame.getCookie() : frame.getTunnelId();
             setLong(COOKIE, version);
             words.set(IS_FURTHER_COPY, version == frame.getCookie() ? 0 : 1);
+            long receiver = Receivers.findCopyTag(frame.getCookie(), frame.getPreviousTunnelId());
+            words.set(IS_FOREIGN_COPY, frame.getTunnelId() == 0 || receiver == getLong(RECEIVER) ? 0 : 1);
         }
+    }
+
+    /** Returns whether this copy is for another receiver of the stream, which has packets of its own. */
+    boolean isForeignCopy() {
+        return words.getInt(IS_FOREIGN_COPY) != 0;
     }
 
     /** Returns whether the ingress entry has sent another copy before this one. */

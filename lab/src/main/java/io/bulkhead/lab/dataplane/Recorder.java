@@ -76,6 +76,9 @@ final class Recorder implements FabricObserver {
     private void finishPacket(Frame frame, PacketTrace trace, Outcome outcome) {
         trace.recordCookie(frame);
         finishedPacketCount += trace.isFurtherCopy() ? 0 : 1;
+        if (trace.isForeignCopy()) {
+            return;
+        }
         // A negative key keeps the runs of a further copy apart.
         long key = trace.isFurtherCopy() ? -trace.getCookie() : trace.getFlowIndex();
         PacketRun run = openRuns.get(key);

@@ -1,14 +1,17 @@
 package io.bulkhead.lab.generate;
 
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.LanHost;
 import io.bulkhead.model.Protection;
+import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.model.match.Prefixes;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Lan;
 import io.bulkhead.model.network.Network;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -82,6 +85,32 @@ final class FeatureGenerator {
         String id = "lan-" + (lans.size() + 1);
         lans.add(new Endpoint(id, neighbour.switchId(), 0, Network.UNASSIGNED, Network.UNASSIGNED, lan));
         return id;
+    }
+
+    /** Adds receivers near the destination to half of the streams, the same in each revision, and protects some of those. */
+    static FlowSpec addReceivers(FlowSpec flow, Network network) {
+        Random choices = new Random(flow.getEthernet().getDestinationMac() + flow.getGroupIp());
+        if (!PacketMatches.isStream(flow) || choices.nextInt(4) < 2) {
+            return flow;
+        }
+        String domain = getDomain(network, network.getEndpoint(flow.getDestination()));
+        List<String> candidates = new ArrayList<>(network.endpoints().stream()
+                .filter(endpoint ->
+                        !endpoint.isLan() && getDomain(network, endpoint).equals(domain))
+                .map(Endpoint::id)
+                .filter(id -> !id.equals(flow.getSource()) && !id.equals(flow.getDestination()))
+                .toList());
+        Collections.shuffle(candidates, choices);
+        return FlowSpecs.validate(flow.toBuilder()
+                .clearDestination()
+                .addDestinations(flow.getDestination())
+                .addAllDestinations(candidates.subList(0, Math.min(candidates.size(), 1 + choices.nextInt(3))))
+                .setProtection(flow.getDiversityCount() > 0 ? Protection.ONE_PLUS_ONE : Protection.RESTORATION)
+                .build());
+    }
+
+    private static String getDomain(Network network, Endpoint endpoint) {
+        return network.getSwitch(endpoint.switchId()).domain();
     }
 
     FlowSpec addProtection(FlowSpec flow) {

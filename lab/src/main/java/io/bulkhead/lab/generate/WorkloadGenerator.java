@@ -84,8 +84,17 @@ public final class WorkloadGenerator {
                 flows,
                 placements.stream().skip(flows.size()).map(Placement::flow).toList(),
                 FlowGenerator.getCarriers(sized));
+        changes = changes.stream()
+                .map(change -> change.flow() == null
+                        ? change
+                        : Change.put(change.atMs(), FeatureGenerator.addReceivers(change.flow(), sized)))
+                .toList();
         return new GeneratedWorkload(
-                new Workload(sized, flows),
+                new Workload(
+                        sized,
+                        flows.stream()
+                                .map(flow -> FeatureGenerator.addReceivers(flow, sized))
+                                .toList()),
                 new ScenarioGenerator(new Areas(network, areaCount), initial, longHaul, changes).generate(),
                 (int) initial.stream()
                         .filter(placement -> placement.usesAny(longHaul))

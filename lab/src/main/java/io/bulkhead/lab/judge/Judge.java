@@ -38,6 +38,14 @@ public final class Judge {
 
     public static Report judge(Workload workload, Scenario scenario, Evidence evidence, TimeBounds timeBounds) {
         checkScenarioPlayed(scenario, evidence);
+        return judgeFlows(
+                new Workload(workload.network(), Workload.splitFlows(workload.flows())),
+                scenario.splitChanges(workload.flows()),
+                evidence.splitRequests(),
+                timeBounds);
+    }
+
+    private static Report judgeFlows(Workload workload, Scenario scenario, Evidence evidence, TimeBounds timeBounds) {
         Run run = Run.index(workload, scenario, evidence);
         PacketCheck packetCheck = new PacketCheck(run);
         List<Consumer<FlowHistory>> flowChecks = List.of(

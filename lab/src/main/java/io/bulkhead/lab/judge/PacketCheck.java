@@ -76,8 +76,7 @@ final class PacketCheck {
                 .filter(flow -> flow.hasStateAt(0, FlowState.INSTALLED)
                         && flow.getRequests().size() == 1
                         && flow.getRevisions().stream()
-                                .allMatch(revision ->
-                                        revision.flow().getBandwidthKbps() >= TrafficSample.MIN_BANDWIDTH_KBPS))
+                                .allMatch(revision -> TrafficSample.hasBandwidth(revision.flow())))
                 .toList();
         long sampledCount = steadyFlows.stream()
                 .mapToLong(flow -> flow.getPackets().stream()

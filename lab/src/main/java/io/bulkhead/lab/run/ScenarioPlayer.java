@@ -13,7 +13,9 @@ import io.bulkhead.lab.workload.Change;
 import io.bulkhead.lab.workload.Event;
 import io.bulkhead.lab.workload.Scenario;
 import io.bulkhead.lab.workload.TrafficSample;
+import io.bulkhead.lab.workload.Workload;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.RequestSplitter;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,6 +43,7 @@ final class ScenarioPlayer {
     private final FaultInjector injector;
     private final Scenario scenario;
     private final Progress progress;
+    private final RequestSplitter splitter = new RequestSplitter();
     private final EmulatedNetwork dataPlane;
 
     ScenarioPlayer(Cluster cluster, FaultInjector injector, Scenario scenario, Progress progress) {
@@ -54,11 +57,12 @@ final class ScenarioPlayer {
     Timing play(List<FlowSpec> flows, Procedure procedure, OutputDirectory output)
             throws IOException, InterruptedException {
         try (Operator operator = new Operator(cluster, progress)) {
-            dataPlane.putFlows(flows);
+            flows.forEach(flow -> splitter.splitRequest(flow.getId(), flow));
+            dataPlane.putFlows(Workload.splitFlows(flows));
             operator.loadFlows(flows);
             saveDisks();
-            Set<String> sampledFlowIds =
-                    TrafficSample.selectFlowIds(flows, scenario.changes(), operator.getInstalledFlowIds());
+            Set<String> sampledFlowIds = TrafficSample.selectFlowIds(
+                    Workload.splitFlows(flows), scenario.splitChanges(flows).changes(), operator.getInstalledFlowIds());
             // This moves the load's records to the old generation, where no collection during a reroute copies them.
             System.gc();
             dataPlane.startTraffic(sampledFlowIds);
@@ -75,7 +79,7 @@ final class ScenarioPlayer {
             List<EventRecord> events = playTimeline(operator, timeZeroNs);
 
             // Every installed flow must send packets, and a delete that has no acknowledgement may never take effect.
-            dataPlane.putFlows(operator.listPossiblyUndeletedFlows());
+            dataPlane.putFlows(Workload.splitFlows(operator.listPossiblyUndeletedFlows()));
             // The tables' evidence must cover every state that the listing shows.
             operator.recordFinalListing();
             dataPlane.stopTraffic();
@@ -154,11 +158,13 @@ final class ScenarioPlayer {
     }
 
     private void declareChange(Change change) throws IOException {
-        FlowSpec flow = change.flow();
-        if (flow == null) {
-            dataPlane.removeFlow(change.flowId());
-        } else {
-            dataPlane.putFlows(List.of(flow));
+        for (RequestSplitter.Part part : splitter.splitRequest(change.flowId(), change.flow())) {
+            FlowSpec flow = part.spec();
+            if (flow == null) {
+                dataPlane.removeFlow(part.flowId());
+            } else {
+                dataPlane.putFlows(List.of(flow));
+            }
         }
     }
 }

@@ -7,12 +7,17 @@ import io.bulkhead.lab.dataplane.LabClock;
 import io.bulkhead.lab.evidence.StateRecord;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.RefusalReason;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +30,27 @@ final class StateLog implements FlowEventListener {
             String flowId,
             long revision,
             FlowState state,
-            @Nullable RefusalReason reason) {}
+            @Nullable RefusalReason reason,
+            List<Entry> receivers) {
+        Entry createReceiver(String destination, FlowState receiverState, @Nullable RefusalReason receiverReason) {
+            return new Entry(
+                    timeNs,
+                    Receivers.getFlowId(flowId, destination),
+                    revision,
+                    receiverState,
+                    receiverReason,
+                    List.of());
+        }
+
+        Entry withReceivers(Stream<Entry> newReceivers) {
+            return new Entry(timeNs, flowId, revision, state, reason, newReceivers.toList());
+        }
+
+        /** Returns the states that the evidence has for this one. */
+        List<Entry> listFlows() {
+            return receivers.isEmpty() ? List.of(this) : receivers;
+        }
+    }
 
     private final List<Entry> entries = new ArrayList<>();
     private final Set<String> resolvedFlowIds = new HashSet<>();
@@ -36,7 +61,13 @@ final class StateLog implements FlowEventListener {
 
     @Override
     public synchronized void onEvent(FlowEvent event) {
-        entries.add(new Entry(LabClock.getTimeNs(), event.id(), event.revision(), event.state(), event.reason()));
+        Entry entry =
+                new Entry(LabClock.getTimeNs(), event.id(), event.revision(), event.state(), event.reason(), List.of());
+        entries.add(
+                event.receivers().isEmpty()
+                        ? entry
+                        : entry.withReceivers(event.receivers().stream()
+                                .map(each -> entry.createReceiver(each.destination(), each.state(), each.reason()))));
         if (changedFlowIds != null) {
             changedFlowIds.add(event.id());
         }
@@ -64,7 +95,10 @@ final class StateLog implements FlowEventListener {
     }
 
     synchronized void recordFlow(Flow flow) {
-        entries.add(new Entry(LabClock.getTimeNs(), flow.id(), flow.revision(), flow.state(), flow.reason()));
+        Entry entry =
+                new Entry(LabClock.getTimeNs(), flow.id(), flow.revision(), flow.state(), flow.reason(), List.of());
+        entries.add(entry.withReceivers(flow.receivers().stream()
+                .map(each -> entry.createReceiver(each.destination(), each.state(), each.reason()))));
     }
 
     /** Returns the number of flows that were last seen installed or refused. */
@@ -83,7 +117,7 @@ final class StateLog implements FlowEventListener {
 
     synchronized Set<String> getInstalledFlowIds() {
         Set<String> flowIds = new HashSet<>();
-        for (Entry entry : entries) {
+        for (Entry entry : listFlowEntries()) {
             if (entry.state() == FlowState.INSTALLED) {
                 flowIds.add(entry.flowId());
             } else {
@@ -91,6 +125,31 @@ final class StateLog implements FlowEventListener {
             }
         }
         return flowIds;
+    }
+
+    /** A receiver that a revision omits is deleted once the flow has left the state pending. */
+    private List<Entry> listFlowEntries() {
+        List<Entry> flowEntries = new ArrayList<>();
+        Map<String, Map<String, Long>> omissionRevisions = new HashMap<>();
+        Map<String, Entry> latestEntries = new HashMap<>();
+        for (Entry entry : entries) {
+            flowEntries.addAll(entry.listFlows());
+            Entry previous = latestEntries.put(entry.flowId, entry);
+            if (previous != null && !(previous.receivers.isEmpty() && entry.receivers.isEmpty())) {
+                Map<String, Long> omitted = omissionRevisions.computeIfAbsent(entry.flowId, unused -> new TreeMap<>());
+                previous.listFlows().stream()
+                        .filter(flow -> flow.state != FlowState.DELETED)
+                        .forEach(flow -> omitted.put(flow.flowId, entry.revision));
+                entry.listFlows().forEach(flow -> omitted.remove(flow.flowId));
+            }
+            Map<String, Long> omitted =
+                    entry.state == FlowState.PENDING ? null : omissionRevisions.remove(entry.flowId);
+            if (omitted != null) {
+                omitted.forEach((flowId, revision) ->
+                        flowEntries.add(new Entry(entry.timeNs, flowId, revision, FlowState.DELETED, null, List.of())));
+            }
+        }
+        return flowEntries;
     }
 
     /** Returns the time of the latest state, or that of this log's creation. */
@@ -107,7 +166,7 @@ final class StateLog implements FlowEventListener {
     }
 
     synchronized List<StateRecord> getRecords(long timeZeroNs) {
-        return entries.stream()
+        return listFlowEntries().stream()
                 .map(entry -> new StateRecord(
                         LabClock.toEvidenceTimeUs(entry.timeNs(), timeZeroNs),
                         entry.flowId(),

@@ -111,7 +111,7 @@ public final class SupervisorMain {
             return;
         }
         if (options.loadFlows()) {
-            cluster.getDataPlane().putFlows(workload.flows());
+            cluster.getDataPlane().putFlows(Workload.splitFlows(workload.flows()));
             try (Operator operator = new Operator(cluster, progress)) {
                 operator.loadFlows(workload.flows());
             }

@@ -21,11 +21,16 @@ public final class TrafficSample {
 
     private TrafficSample() {}
 
+    /** The packets of all receivers of a stream pass one meter. */
+    public static boolean hasBandwidth(FlowSpec flow) {
+        return flow.getBandwidthKbps() >= MIN_BANDWIDTH_KBPS * Math.max(1, flow.getDestinationsCount());
+    }
+
     /** Draws from the flows that have the bandwidth in every revision, and then adds installed flows that never change. */
     public static Set<String> selectFlowIds(List<FlowSpec> flows, List<Change> changes, Set<String> installedIds) {
         Set<String> slowIds = Stream.concat(
                         flows.stream(), changes.stream().map(Change::flow).filter(Objects::nonNull))
-                .filter(flow -> flow.getBandwidthKbps() < MIN_BANDWIDTH_KBPS)
+                .filter(flow -> !hasBandwidth(flow))
                 .map(FlowSpec::getId)
                 .collect(Collectors.toSet());
         List<String> candidateIds =

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bulkhead.model.FlowFiles;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.io.InputFiles;
 import io.bulkhead.model.io.JsonFields;
 import io.bulkhead.model.io.JsonFiles;
@@ -130,7 +131,7 @@ public final class WorkloadFiles {
     private static void checkReferences(FlowSpec flow, Network network) {
         try {
             network.getEndpointIndex(flow.getSource());
-            network.getEndpointIndex(flow.getDestination());
+            Receivers.listDestinations(flow).forEach(network::getEndpointIndex);
             flow.getExcludeDomainsList().forEach(network::getDomainIndex);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("flow " + flow.getId() + ": " + e.getMessage(), e);

@@ -7,6 +7,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.Prefix;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.network.Addresses;
 import java.util.List;
 import java.util.Set;
@@ -64,7 +65,9 @@ public final class MatchRules {
         }
         if (spec.hasEthernet() && getPortGroup(source).equals(getPortGroup(destination))) {
             errors.addError(
-                    "destination", destination.getId(), "is on the port of the source, so it already gets the stream");
+                    Receivers.getFieldName(spec),
+                    destination.getId(),
+                    "is on the port of the source, so it already gets the stream");
         }
     }
 

@@ -6,6 +6,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.PacketMatch;
 import io.bulkhead.model.Prefix;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.network.Addresses;
 import java.util.List;
 import java.util.Locale;
@@ -36,7 +37,7 @@ public final class PacketMatches {
                 && !isStream(spec)) {
             return null;
         }
-        PacketMatch.Builder match = PacketMatch.newBuilder();
+        PacketMatch.Builder match = PacketMatch.newBuilder().setReceiver(Receivers.getTag(spec));
         if (spec.hasEthernet()) {
             return match.setEthernet(spec.getEthernet()).build();
         }

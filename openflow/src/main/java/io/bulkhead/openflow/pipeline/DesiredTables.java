@@ -71,10 +71,12 @@ public final class DesiredTables {
     /** The encoded entries and meter of one flow. */
     public static final class IngressRules {
         private final long key;
+        private final FlowIngress flow;
         private final Rule active;
         private final @Nullable Rule standby;
 
-        private IngressRules(long key, Rule active, @Nullable Rule standby) {
+        private IngressRules(long key, FlowIngress flow, Rule active, @Nullable Rule standby) {
+            this.flow = flow;
             this.key = key;
             this.active = active;
             this.standby = standby;
@@ -89,6 +91,7 @@ public final class DesiredTables {
     private final RateMeters rateMeters;
     private final InlineExits inlineExits;
     private final Classifiers classifiers;
+    private final StreamReceivers receivers = new StreamReceivers();
     private final Long2ObjectOpenHashMap<Rule> countedEntriesByMeter = new Long2ObjectOpenHashMap<>();
     private long nextSerialNumber;
 
@@ -252,15 +255,35 @@ public final class DesiredTables {
     /** Changes nothing. */
     public IngressRules compileIngress(
             FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
-        byte[] meter = Meters.createRuleMeter(QueueModel.getFlowLimit(rateKbps));
-        if (standby != null && standby.isDuplicate()) {
-            List<Copy> copies = List.of(new Copy(match, queueClass, active), new Copy(match, queueClass, standby));
-            return new IngressRules(getIngressKey(match), createCopyRule(copies, meter), null);
+        FlowIngress flow = new FlowIngress(match, queueClass, rateKbps, active, standby);
+        return compileFlows(List.of(flow));
+    }
+
+    /** The flows have the same packets, and one meter. It has their lowest rate, so that no copy exceeds its reservation. */
+    private IngressRules compileFlows(List<FlowIngress> flows) {
+        FlowIngress flow = flows.get(0);
+        long rateKbps = flow.rateKbps();
+        for (FlowIngress other : flows) {
+            rateKbps = Math.min(rateKbps, other.rateKbps());
         }
+        long key = getIngressKey(flow.match());
+        byte[] meter = Meters.createRuleMeter(QueueModel.getFlowLimit(rateKbps));
+        if (flows.size() == 1 && flow.needsNoTags()) {
+            IngressEntry standby = flow.second();
+            return new IngressRules(
+                    key,
+                    flow,
+                    createIngressRule(flow.match(), flow.queueClass(), flow.first(), meter),
+                    standby == null ? null : createIngressRule(flow.match(), flow.queueClass(), standby, null));
+        }
+        List<Copy> activeCopies = new ArrayList<>();
+        List<Copy> standbyCopies = new ArrayList<>();
+        flows.forEach(each -> each.addCopies(activeCopies, standbyCopies));
         return new IngressRules(
-                getIngressKey(match),
-                createIngressRule(match, queueClass, active, meter),
-                standby == null ? null : createIngressRule(match, queueClass, standby, null));
+                key,
+                flow,
+                createCopyRule(activeCopies, meter),
+                standbyCopies.isEmpty() ? null : createCopyRule(standbyCopies, null));
     }
 
     public void putIngress(
@@ -268,17 +291,27 @@ public final class DesiredTables {
         putIngress(compileIngress(match, queueClass, rateKbps, active, standby));
     }
 
-    /** The active entry is written first, so that a new flow never starts on its standby. */
     public void putIngress(IngressRules ingress) {
+        FlowMatch match = ingress.flow.match();
+        stageIngress(match.findStreamHeader() == null ? ingress : compileFlows(receivers.putFlow(ingress.flow)));
+        classifiers.putFlow(match);
+    }
+
+    /** The active entry is written first, so that a new flow never starts on its standby. */
+    private void stageIngress(IngressRules ingress) {
         rules.stage(ingress.key, ingress.active);
         rules.stage(ingress.key | STANDBY_BIT, ingress.standby);
-        classifiers.putFlow(((IngressId) ingress.active.id).match());
     }
 
     /** The standby entry is deleted first, so that the flow does not move to it. */
     public void removeIngress(FlowMatch match) {
         long key = getIngressKey(match);
         classifiers.removeFlow(match);
+        List<FlowIngress> otherReceivers = receivers.removeFlow(match);
+        if (!otherReceivers.isEmpty()) {
+            stageIngress(compileFlows(otherReceivers));
+            return;
+        }
         rules.stage(key | STANDBY_BIT, null);
         rules.stage(key, null);
     }
@@ -377,12 +410,12 @@ public final class DesiredTables {
         }
     }
 
-    /** Returns the cookies of the active ingress entries among {@code actualEntries}. */
+    /** Returns the version of each flow's first path in the active ingress entries among {@code actualEntries}. */
     public static LongSet collectActiveVersions(List<byte[]> actualEntries) {
         LongSet versions = new LongOpenHashSet();
         for (byte[] entry : actualEntries) {
             if (IngressMatches.isActiveIngress(entry)) {
-                versions.add(FlowMods.getCookie(entry));
+                RuleDecoder.addFirstVersions(entry, versions);
             }
         }
         return versions;

@@ -18,8 +18,10 @@ import io.bulkhead.openflow.wire.EntryWriter;
 import io.bulkhead.openflow.wire.Field;
 import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -298,15 +300,28 @@ final class Pipeline {
     /**
      * Compiles one entry for all {@code copies}, so that a single change moves them together. A cookie holds one version, so each
      * copy has its own as the tunnel ID, which changes no packet. The bottom label is only rewritten between copies: Open vSwitch
-     * would recirculate the packet after each pop of it.
+     * would recirculate the packet after each pop of it. So the copies for this switch's endpoints come first. In a stream with
+     * receivers, the tunnel ID names the receiver just before it names the version.
      */
     byte[] compileCopies(boolean isActive, List<Copy> copies) {
+        List<Copy> ordered = copies.stream()
+                .sorted(Comparator.comparing(copy -> !endsHere(copy.path().start())))
+                .toList();
         EntryWriter entry = startIngress(
-                copies.get(0).match(), isActive, copies.get(0).path().version());
+                ordered.get(0).match(), isActive, ordered.get(0).path().version());
+        boolean hasReceivers = copies.stream().anyMatch(copy -> copy.match().getReceiver() != 0);
         LegStart previous = null;
-        for (Copy copy : copies) {
+        for (Copy copy : ordered) {
             LegStart start = copy.path().start();
-            entry.extend().setField(Field.TUNNEL_ID, copy.path().version());
+            entry.extend();
+            if (hasReceivers) {
+                entry.setField(Field.TUNNEL_ID, copy.match().getReceiver());
+            }
+            entry.setField(Field.TUNNEL_ID, copy.path().version());
+            if (endsHere(start)) {
+                copyLocally(entry, copy.match(), layout.getEndpoint(start.endpoint()));
+                continue;
+            }
             if (previous == null) {
                 pushBottomLabel(entry, start);
             } else {
@@ -320,6 +335,17 @@ final class Pipeline {
             previous = start;
         }
         return entry.drop();
+    }
+
+    /** Only a stream has other copies beside one that stays on this switch. They need the packet without a VLAN tag again. */
+    private void copyLocally(EntryWriter entry, FlowMatch match, AccessPort receiver) {
+        EthernetHeader header = Objects.requireNonNull(match.findStreamHeader());
+        boolean isFromSamePort = layout.hasEndpointAt(match.sourceEndpoint(), receiver.getSwitchPort());
+        AccessEntries.writeStreamHeader(entry, receiver, header)
+                .copyTo(AccessEntries.getOutPort(receiver, isFromSamePort));
+        if (header.getEtherType() == IPV4 ? receiver.getVlanId() != 0 : header.hasVlanId()) {
+            entry.popVlan();
+        }
     }
 
     /** A pushed label takes its traffic class from the DSCP, with which a host could send probes. */

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.bulkhead.model.MeterLimit;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
+import io.bulkhead.openflow.RuleId;
 import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.RuleId.IngressId;
 import io.bulkhead.openflow.pipeline.ChangeSet.MeteredRule;
@@ -120,8 +121,12 @@ public final class RateMeters {
                     addIngressReading(rule, id.match(), total);
                 }
                 if (rule.state.hasUnreportedDropCount) {
-                    listener.onDropCountChanged(
-                            id.match(), rule.state.totalUsage.droppedCount(), rule.state.hasUnreportedDrops);
+                    for (RuleId copy : rule.listIds()) {
+                        listener.onDropCountChanged(
+                                ((IngressId) copy).match(),
+                                rule.state.totalUsage.droppedCount(),
+                                rule.state.hasUnreportedDrops);
+                    }
                     rule.state.hasUnreportedDropCount = false;
                     rule.state.hasUnreportedDrops = false;
                 }

@@ -3,6 +3,8 @@ package io.bulkhead.openflow.pipeline;
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -34,6 +36,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -74,20 +77,24 @@ final class RuleDecoder {
         int queueClass = QueueClasses.STANDARD;
         int outPort = NO_PORT;
 
-        /** The state at each output that has a tunnel ID, which is then the version of that copy. */
+        /** The state at each output that follows a tunnel ID. */
         final List<Actions> copies = new ArrayList<>(0);
 
         /** As far as the actions write it. */
         final EthernetHeader.Builder header = EthernetHeader.newBuilder();
 
-        long tunnelId;
+        /** The last tunnel ID since the previous output, and the one before it. */
+        long version;
+
+        long receiver;
         long metadata;
 
         private Actions(Actions state) {
             labels.addAll(state.labels);
             queueClass = state.queueClass;
             outPort = state.outPort;
-            tunnelId = state.tunnelId;
+            version = state.version;
+            receiver = state.receiver;
             header.mergeFrom(state.header.build());
         }
 
@@ -129,11 +136,13 @@ final class RuleDecoder {
             } else if (action instanceof OFActionPopMpls && !labels.isEmpty()) {
                 labels.removeInt(labels.size() - 1);
             } else if (action instanceof OFActionSetField set && set.getField() instanceof OFOxmTunnelId id) {
-                tunnelId = id.getValue().getValue();
+                receiver = version;
+                version = id.getValue().getValue();
             } else if (action instanceof OFActionOutput output) {
                 outPort = output.getPort().getPortNumber();
-                if (tunnelId != 0) {
+                if (version != 0) {
                     copies.add(new Actions(this));
+                    version = 0;
                 }
             } else if (action instanceof OFActionSetQueue queue) {
                 queueClass = IntStream.rangeClosed(0, QueueClasses.OVERBOOKED)
@@ -181,7 +190,7 @@ final class RuleDecoder {
         });
         List<IngressRule> ingresses = new ArrayList<>();
         activeEntries.forEach(
-                (match, active) -> decodeUnlessForeign(() -> ingresses.add(createIngressRule(match, active))));
+                (match, active) -> decodeUnlessForeign(() -> ingresses.addAll(createIngressRules(match, active))));
         return new SwitchRules(segments, hops, ingresses, streams, blockedPorts);
     }
 
@@ -241,25 +250,40 @@ final class RuleDecoder {
         }
     }
 
-    private IngressRule createIngressRule(FlowMatch match, byte[] active) {
-        Actions actions = new Actions(active);
-        List<IngressEntry> entries = new ArrayList<>();
-        if (actions.copies.isEmpty()) {
-            entries.add(new IngressEntry(FlowMods.getCookie(active), createStart(match, actions)));
-        }
-        for (Actions copy : actions.copies) {
-            entries.add(new IngressEntry(copy.tunnelId, createStart(match, copy), !entries.isEmpty()));
-        }
+    /** Returns a rule for each receiver of the entry. */
+    private List<IngressRule> createIngressRules(FlowMatch match, byte[] active) {
         byte[] standby = standbyEntries.get(match);
-        // An interrupted switchover leaves one path in both entries.
-        if (standby != null && entries.size() == 1 && FlowMods.getCookie(standby) != FlowMods.getCookie(active)) {
-            entries.add(new IngressEntry(FlowMods.getCookie(standby), createStart(match, new Actions(standby))));
+        ListMultimap<Long, Actions> standbyPaths = standby == null ? ImmutableListMultimap.of() : indexPaths(standby);
+        long rateKbps = Longs.constrainToRange(getMeteredRateKbps(active), 1, QueueModel.MAX_RATE_KBPS);
+        List<IngressRule> rules = new ArrayList<>();
+        Multimaps.asMap(indexPaths(active)).forEach((receiver, paths) -> {
+            Actions first = paths.get(0);
+            Actions second = paths.size() > 1 ? paths.get(1) : Iterables.getFirst(standbyPaths.get(receiver), first);
+            List<IngressEntry> entries = new ArrayList<>();
+            entries.add(new IngressEntry(first.version, createStart(match, first)));
+            // An interrupted switchover leaves one path in both entries.
+            if (second != null && second.version != first.version) {
+                entries.add(new IngressEntry(second.version, createStart(match, second), paths.size() > 1));
+            }
+            rules.add(new IngressRule(match.withReceiver(receiver), first.queueClass, rateKbps, entries));
+        });
+        return rules;
+    }
+
+    /** Returns the paths of an ingress entry by their receivers. */
+    private static ListMultimap<Long, Actions> indexPaths(byte[] entry) {
+        Actions actions = new Actions(entry);
+        actions.version = FlowMods.getCookie(entry);
+        return Multimaps.index(actions.copies.isEmpty() ? List.of(actions) : actions.copies, path -> path.receiver);
+    }
+
+    /** Adds the version of each receiver's first path. A plain flow's is the cookie, which needs no decoding. */
+    static void addFirstVersions(byte[] entry, LongSet versions) {
+        versions.add(FlowMods.getCookie(entry));
+        if (IngressMatches.findTag(entry) >= 0) {
+            decodeUnlessForeign(() ->
+                    Multimaps.asMap(indexPaths(entry)).values().forEach(paths -> versions.add(paths.get(0).version)));
         }
-        return new IngressRule(
-                match,
-                actions.queueClass,
-                Longs.constrainToRange(getMeteredRateKbps(active), 1, QueueModel.MAX_RATE_KBPS),
-                entries);
     }
 
     private static LegStart createStart(Actions actions) {

@@ -7,6 +7,7 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Packet;
@@ -263,7 +264,7 @@ final class FlowMonitor {
         if (walks.isEmpty() || scheduler.getNowNs() < nextPacketNs) {
             return;
         }
-        nextPacketNs = scheduler.getNowNs() + MIN_PACKET_INTERVAL_NS;
+        nextPacketNs = scheduler.getNowNs() + MIN_PACKET_INTERVAL_NS * (key.receiver() == 0 ? 1 : Receivers.MAX_COUNT);
         fabric.sendPacket(key, (version, wires, outcome) -> {
             Walk expected = walks.get(walks.size() == 2 && walks.get(1).version() == version ? 1 : 0);
             boolean isDelivered = outcome.equals(Packet.DELIVERED);

@@ -2,9 +2,13 @@ package io.bulkhead.simulator.cluster;
 
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.RequestSplitter;
+import io.bulkhead.model.RequestSplitter.Part;
 import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.FlowChange;
@@ -32,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A client and its gateway in one. It sends each flow's requests in order until they are acknowledged. */
 public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage> {
-    /** Observes the requests and their results. */
+    /** Observes the requests and their results. Each of a stream's {@code destinations} is a flow of its own. */
     public interface Listener {
         /** {@code spec} is null for a delete. */
         void onRequest(String flowId, @Nullable FlowSpec spec);
@@ -50,6 +54,8 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
     private final List<Listener> listeners = new ArrayList<>();
     private final Map<String, ArrayDeque<GatewayMessage>> requestsByFlow = new LinkedHashMap<>();
     private final Map<Long, String> flowIdsByRequest = new HashMap<>();
+    private final RequestSplitter splitter = new RequestSplitter();
+    private final ListMultimap<String, List<Part>> unacknowledgedParts = ArrayListMultimap.create();
     private final Map<String, FlowRecord> records = new HashMap<>();
     private final Map<Long, Consumer<LeaderMessage>> replyHandlers = new HashMap<>();
     private final List<GatewayMessage> pendingReleases = new ArrayList<>();
@@ -78,13 +84,11 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
     }
 
     public void putFlow(FlowSpec spec) {
-        listeners.forEach(listener -> listener.onRequest(spec.getId(), spec));
-        submitChange(spec.getId(), FlowChange.newBuilder().setPut(spec));
+        submitChange(spec.getId(), spec, FlowChange.newBuilder().setPut(spec));
     }
 
     public void deleteFlow(String flowId) {
-        listeners.forEach(listener -> listener.onRequest(flowId, null));
-        submitChange(flowId, FlowChange.newBuilder().setDelete(flowId));
+        submitChange(flowId, null, FlowChange.newBuilder().setDelete(flowId));
     }
 
     /** Lifts a domain's quarantine and suspicion. */
@@ -131,7 +135,10 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
         return GatewayMessage.newBuilder().setRequestId(++lastRequestId);
     }
 
-    private void submitChange(String flowId, FlowChange.Builder change) {
+    private void submitChange(String flowId, @Nullable FlowSpec spec, FlowChange.Builder change) {
+        List<Part> parts = splitter.splitRequest(flowId, spec);
+        unacknowledgedParts.put(flowId, parts);
+        parts.forEach(part -> listeners.forEach(listener -> listener.onRequest(part.flowId(), part.spec())));
         GatewayMessage.Builder request = createRequest();
         request.setSubmit(Submit.newBuilder().addChanges(change))
                 .setCaller(Caller.newBuilder().setName("operator").setIdempotencyKey(request.getRequestId()));
@@ -204,7 +211,9 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
         } else {
             send(queue.element());
         }
-        listeners.forEach(listener -> listener.onAcknowledged(flowId, outcome));
+        for (Part part : unacknowledgedParts.get(flowId).remove(0)) {
+            listeners.forEach(listener -> listener.onAcknowledged(part.flowId(), outcome));
+        }
     }
 
     private void applyFeed(FlowFeed feed) {

@@ -266,7 +266,7 @@ public final class Fabric {
     }
 
     private Receiver getReceiver(FlowKey flow) {
-        return new Receiver(network.getEndpoint(flow.destination()), getSample(flow));
+        return new Receiver(network.getEndpoint(flow.destination()), getSample(flow), flow.receiver());
     }
 
     private void receiveFrame(SwitchNode node, int port, Frame frame, @Nullable Packet packet) {

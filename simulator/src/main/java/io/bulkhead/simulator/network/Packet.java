@@ -27,6 +27,10 @@ public final class Packet {
 
     /** Returns the record of {@code frame}, which a switch has output for this packet. */
     Packet getCopy(Frame frame) {
+        if (wires.isEmpty() && !destination.ownsCopy(frame)) {
+            // Another receiver of the stream is checked with packets of its own.
+            return new Packet(destination, 0, (otherVersion, otherWires, outcome) -> {});
+        }
         return frame.getTunnelId() == 0 ? this : new Packet(destination, frame.getTunnelId(), listener);
     }
 

@@ -33,15 +33,24 @@ final class TableWalker implements Pipeline.Context {
     static @Nullable Walk walk(
             SwitchNode ingress, Endpoint source, Receiver destination, Frame frame, boolean standby) {
         TableWalker walker = new TableWalker(false);
-        Copy first = walker.forwardFrame(ingress, source.port(), standby ? frame.copy() : frame);
+        Copy first = walker.enterNetwork(ingress, source, destination, standby ? frame.copy() : frame);
         if (standby && walker.copies.size() > 1) {
             return walker.followCopy(ingress, destination, walker.copies.get(1), true);
         }
         if (standby) {
             walker = new TableWalker(true);
-            first = walker.forwardFrame(ingress, source.port(), frame);
+            first = walker.enterNetwork(ingress, source, destination, frame);
         }
         return walker.cookie == 0 ? null : walker.followCopy(ingress, destination, first, false);
+    }
+
+    /** An entry that serves only other receivers counts as none. */
+    private @Nullable Copy enterNetwork(SwitchNode ingress, Endpoint source, Receiver destination, Frame frame) {
+        forwardFrame(ingress, source.port(), frame);
+        if (copies.removeIf(copy -> !destination.ownsCopy(copy.frame)) && copies.isEmpty()) {
+            cookie = 0;
+        }
+        return copies.isEmpty() ? null : copies.get(0);
     }
 
     private Walk followCopy(SwitchNode ingress, Receiver destination, @Nullable Copy first, boolean isDuplicate) {

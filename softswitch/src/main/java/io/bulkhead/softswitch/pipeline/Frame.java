@@ -48,6 +48,7 @@ public final class Frame {
     private long metadata;
     private long cookie;
     private long tunnelId;
+    private long previousTunnelId;
     private long lagNs;
     private @Nullable IntArrayList annotations;
 
@@ -116,6 +117,7 @@ public final class Frame {
         metadata = 0;
         cookie = 0;
         tunnelId = 0;
+        previousTunnelId = 0;
     }
 
     public Frame copy() {
@@ -125,6 +127,7 @@ public final class Frame {
         copy.metadata = metadata;
         copy.cookie = cookie;
         copy.tunnelId = tunnelId;
+        copy.previousTunnelId = previousTunnelId;
         copy.lagNs = lagNs;
         copy.annotations = annotations == null ? null : annotations.clone();
         return copy;
@@ -144,7 +147,13 @@ public final class Frame {
         return tunnelId;
     }
 
+    /** Returns, for an observer, the value that {@link #getTunnelId} has replaced. */
+    public long getPreviousTunnelId() {
+        return previousTunnelId;
+    }
+
     void setTunnelId(long tunnelId) {
+        previousTunnelId = this.tunnelId;
         this.tunnelId = tunnelId;
     }
 

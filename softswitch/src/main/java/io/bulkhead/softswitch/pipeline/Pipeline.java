@@ -28,8 +28,6 @@ public final class Pipeline {
             return groups.findGroup(groupId);
         }
 
-        default void onTunnelIdSet(Frame frame) {}
-
         default boolean admit(Meter meter, Frame frame, long nowNs) {
             return meter.admit(frame, nowNs);
         }
@@ -162,10 +160,8 @@ public final class Pipeline {
                 case Actions.SET_MPLS_LABEL -> setLabelField(frame, Field.MPLS_LABEL, argument);
                 case Actions.SET_MPLS_TC -> setLabelField(frame, Field.MPLS_TC, argument);
 
-                case Actions.SET_TUNNEL_ID_HIGH -> {
+                case Actions.SET_TUNNEL_ID_HIGH ->
                     frame.setTunnelId((long) argument << Integer.SIZE | Integer.toUnsignedLong((int) actions[++index]));
-                    context.onTunnelIdSet(frame);
-                }
                 case Actions.POP_VLAN -> frame.popVlanTag();
                 case Actions.PUSH_VLAN -> frame.pushVlanTag(argument);
                 case Actions.SET_VLAN_VID -> frame.setVlanId(argument);

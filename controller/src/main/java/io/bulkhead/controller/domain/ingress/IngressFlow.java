@@ -6,15 +6,18 @@ import io.bulkhead.controller.domain.StoredIngress;
 import io.bulkhead.controller.domain.allocation.RoutingQueue;
 import io.bulkhead.controller.domain.state.StreamTable.Delivery;
 import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
+import io.bulkhead.protocol.DisjointLegs;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.SurveyedFlow;
+import io.bulkhead.routing.InteriorGraph;
 import io.bulkhead.routing.Reservation;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** A flow that enters the network in this domain. Its match never changes. */
 public final class IngressFlow {
     public static final long NOT_QUEUED = -1;
+
+    private static final DisjointLegs SRLG_RULE =
+            DisjointLegs.newBuilder().setSrlgDisjoint(true).build();
 
     /** What the open batch must do for the flow. */
     enum RecordState {
@@ -85,6 +91,9 @@ public final class IngressFlow {
 
     /** The versions of the latest adopted offer. One that is not in {@link #paths} has failed. */
     List<Long> adoptedVersions = List.of();
+
+    /** A change of the inventory has made the paths that this domain placed too slow, or has put both in one SRLG. */
+    boolean hasInvalidPaths;
 
     public @Nullable Refusal refusal;
 
@@ -184,7 +193,17 @@ public final class IngressFlow {
     }
 
     public boolean isDuplicated() {
-        return FlowSpecs.isDuplicated(getSpec());
+        return FlowSpecs.isDuplicated(getSpec()) && !isWithinOneSwitch();
+    }
+
+    /** Returns the match that the receivers of one stream have in common. */
+    public FlowMatch getSharedMatch() {
+        return match.withReceiver(0);
+    }
+
+    /** Returns whether its ingress entry may send each packet more than once. */
+    public boolean hasCopies() {
+        return isDuplicated() || match.getReceiver() != 0;
     }
 
     /** Returns those of {@link #paths} that carry packets. */
@@ -227,7 +246,22 @@ public final class IngressFlow {
         if (isRemoved || destination == null || !request.getDelegated()) {
             return false;
         }
-        return pathsRevision != request.getRevision() || paths.size() < getRequiredPathCount();
+        return hasInvalidPaths || pathsRevision != request.getRevision() || paths.size() < getRequiredPathCount();
+    }
+
+    void checkPaths(InteriorGraph graph) {
+        hasInvalidPaths = false;
+        if (pathsRevision == request.getRevision()
+                && !paths.isEmpty()
+                && paths.stream().allMatch(FlowPath::isPlacedLocally)) {
+            hasInvalidPaths = paths.stream()
+                            .anyMatch(path ->
+                                    path.getLeg().getLatencyUs() > getSpec().getMaxLatencyUs())
+                    || (paths.size() == 2
+                            && getSpec().getDiversityList().contains(Diversity.SRLG)
+                            && !graph.areDisjoint(
+                                    paths.get(0).getLeg(), paths.get(1).getLeg(), SRLG_RULE));
+        }
     }
 
     public List<Reservation> getReservations() {

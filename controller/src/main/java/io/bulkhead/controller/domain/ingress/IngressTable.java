@@ -100,6 +100,7 @@ public final class IngressTable {
             resources.restoreRetiringPaths(stored.getRetiringPathsList(), flow.retiringPaths);
             stored.getReplacedPathsList().forEach(path -> resources.restoreReplacedPath(flow, path));
             flow.replacedRevision = stored.getReplacedRevision();
+            flow.checkPaths(interior.graph);
             flow.adoptedEntryCount = flow.paths.size();
             flow.loggedPaths = flow.paths;
             flow.programmedRevision = flow.pathsRevision;
@@ -268,6 +269,9 @@ public final class IngressTable {
         flow.setPaths(paths);
         flow.adoptedEntryCount = paths.size();
         flow.pathsRevision = revision;
+        if (flow.hasInvalidPaths) {
+            flow.checkPaths(interior.graph);
+        }
     }
 
     /** As {@link #replacePaths}, and programs them at once. Changes that are still in the log are obsolete. */

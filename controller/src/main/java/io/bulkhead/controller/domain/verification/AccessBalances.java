@@ -72,7 +72,7 @@ final class AccessBalances {
         balancesByEndpoint
                 .computeIfAbsent(port.number, (int unused) -> new Balance(port))
                 .countsByFlow
-                .put(match, arrivedCount);
+                .put(match.withReceiver(0), arrivedCount);
     }
 
     /** Follows the round's calls of {@link #addFlow}. */

@@ -214,7 +214,7 @@ public final class LegCounters {
         // A copy that leaves the domain at its ingress switch bypasses the exit counter.
         if (flow == null
                 || path == null
-                || (flow.isDuplicated() && path.route != null && path.getLeg().getLinkCount() == 0)) {
+                || (flow.hasCopies() && path.route != null && path.getLeg().getLinkCount() == 0)) {
             return;
         }
         AccessPort destination = flow.destination;

@@ -6,9 +6,11 @@ import io.bulkhead.controller.domain.ingress.IngressFlow;
 import io.bulkhead.controller.domain.ingress.IngressTable;
 import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.transit.HopTable;
+import io.bulkhead.openflow.DataPlane.FlowMatch;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.HashSet;
 import java.util.Set;
 
 /** Sums the bandwidth that each port must carry, for the comparison with its speed. */
@@ -46,9 +48,12 @@ final class PortReservations {
         for (PortCondition port : Set.copyOf(accessPorts.values())) {
             port.outbound.reservedKbps = Math.max(port.outbound.reservedKbps / 2, widestHopsKbps.get(port.number));
         }
+        Set<FlowMatch> countedStreams = new HashSet<>();
         for (IngressFlow flow : flows.getFlows()) {
             int bandwidthKbps = flow.paths.isEmpty() ? 0 : flow.paths.get(0).bandwidthKbps;
-            accessPorts.get(flow.source.getNumber()).inbound.reservedKbps += bandwidthKbps;
+            if (bandwidthKbps > 0 && (!flow.hasCopies() || countedStreams.add(flow.getSharedMatch()))) {
+                accessPorts.get(flow.source.getNumber()).inbound.reservedKbps += bandwidthKbps;
+            }
             for (FlowPath path : flow.listActivePaths()) {
                 if (flow.destination != null && path.route == null) {
                     accessPorts.get(flow.destination.getNumber()).outbound.reservedKbps += bandwidthKbps;

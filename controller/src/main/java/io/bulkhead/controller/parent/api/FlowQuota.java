@@ -34,10 +34,10 @@ final class FlowQuota {
         this.flowCount = flowCount;
     }
 
-    /** Counts a new flow that enters the network at {@code sources}, or returns why it is rejected. */
+    /** Counts new flows whose directions enter the network at {@code sources}, or returns why they are all rejected. */
     @Nullable
-    Outcome tryAddFlow(List<EndpointEntry> sources) {
-        if (isFull()) {
+    Outcome tryAddFlows(int count, List<EndpointEntry> sources) {
+        if (!hasRoomFor(count)) {
             return createTotalRejection();
         }
         List<Ingress> ingresses = new ArrayList<>();
@@ -53,12 +53,12 @@ final class FlowQuota {
         for (Ingress ingress : ingresses) {
             if (flowCountsById.computeIfAbsent(
                             ingress.id(), unused -> ingress.storedCount().getAsInt())
-                    >= ingress.maxFlowCount()) {
+                    > ingress.maxFlowCount() - count) {
                 return createRejection(ingress.maxFlowCount() + " flows that start in " + ingress.id(), "its replicas");
             }
         }
         ingresses.forEach(ingress -> flowCountsById.merge(ingress.id(), 1, Integer::sum));
-        flowCount++;
+        flowCount += count;
         return null;
     }
 
@@ -67,7 +67,11 @@ final class FlowQuota {
     }
 
     boolean isFull() {
-        return flowCount + exclusionCount / FlowLimits.EXCLUSIONS_PER_FLOW >= maxFlowCount;
+        return !hasRoomFor(1);
+    }
+
+    private boolean hasRoomFor(int count) {
+        return flowCount + exclusionCount / FlowLimits.EXCLUSIONS_PER_FLOW <= maxFlowCount - count;
     }
 
     Outcome createTotalRejection() {

@@ -17,6 +17,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.match.MatchRules;
 import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.protocol.DiscardOrphans;
@@ -28,6 +29,7 @@ import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.protocol.SubmitReply;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -129,8 +131,9 @@ public final class RequestHandler {
     }
 
     private boolean changesStoredFlow(FlowChange change) {
-        Flow stored = flows.findById(change.hasPut() ? change.getPut().getId() : change.getDelete());
-        return stored != null && !stored.getSpec().equals(change.getPut());
+        Flow stored =
+                StoredFlows.findLatest(flows, change.hasPut() ? change.getPut().getId() : change.getDelete());
+        return stored != null && !Receivers.toRequest(stored.getSpec()).equals(change.getPut());
     }
 
     private Outcome handleChange(FlowChange change, boolean isDryRun, FlowOverlay overlay, FlowQuota quota) {
@@ -152,7 +155,9 @@ public final class RequestHandler {
             return buildMismatch(change, revision);
         }
         // A new revision replaces the orphan that has superseded the stored one.
-        if (stored != null && spec.equals(stored) && (isDryRun || !StateRecovery.isSuperseded(getFlow(spec.getId())))) {
+        if (stored != null
+                && spec.equals(stored)
+                && (isDryRun || flows.listByRequestId(spec.getId()).stream().noneMatch(StateRecovery::isSuperseded))) {
             return buildAcceptance(isDryRun ? 0 : revision);
         }
         Outcome rejection = admitPut(spec, stored, overlay, quota);
@@ -164,10 +169,7 @@ public final class RequestHandler {
             overlay.putFlow(spec);
             return buildAcceptance(0);
         }
-        return buildAcceptance(
-                FlowOverlay.hasSameMatches(stored, spec)
-                        ? engine.requests.modifyFlow(getFlow(spec.getId()), spec)
-                        : engine.requests.createFlow(spec));
+        return buildAcceptance(engine.requests.putRequest(spec));
     }
 
     /** Returns why {@code spec} cannot replace {@code stored}, or null. Counts a new flow in {@code quota}. */
@@ -180,19 +182,23 @@ public final class RequestHandler {
         if (groupConflict != null) {
             return buildError(Outcome.Code.INVALID, groupConflict);
         }
-        if (stored == null || !FlowOverlay.hasSameMatches(stored, spec)) {
-            return quota.tryAddFlow(PacketMatches.listDirections(spec).stream()
-                    .map(direction -> topology.getEndpoint(direction.getSource()))
-                    .toList());
+        List<FlowSpec> addedFlows = FlowOverlay.listAddedFlows(stored, spec);
+        if (!addedFlows.isEmpty()) {
+            return quota.tryAddFlows(
+                    addedFlows.size(),
+                    addedFlows.stream()
+                            .flatMap(flow -> PacketMatches.listDirections(flow).stream())
+                            .map(direction -> topology.getEndpoint(direction.getSource()))
+                            .toList());
         }
-        return quota.isFull() && FlowOverlay.exceedsExclusionAllowance(stored, spec)
+        return stored != null && quota.isFull() && FlowOverlay.exceedsExclusionAllowance(stored, spec)
                 ? quota.createTotalRejection()
                 : null;
     }
 
     private Outcome handleDelete(FlowChange change, boolean isDryRun, FlowOverlay overlay) {
         String id = change.getDelete();
-        if (flows.findById(id) == null && !overlay.hasChange(id)) {
+        if (flows.listByRequestId(id).isEmpty() && !overlay.hasChange(id)) {
             return buildError(Outcome.Code.NOT_FOUND, "id", id, "is not a known flow");
         }
         long revision = getRevision(id, overlay);
@@ -211,11 +217,11 @@ public final class RequestHandler {
             overlay.deleteFlow(id);
             return buildAcceptance(0);
         }
-        return buildAcceptance(engine.requests.deleteFlow(getFlow(id)));
+        return buildAcceptance(engine.requests.deleteRequest(id));
     }
 
     private Flow getFlow(String id) {
-        return Objects.requireNonNull(flows.findById(id));
+        return Objects.requireNonNull(StoredFlows.findLatest(flows, id));
     }
 
     private long getRevision(String id, FlowOverlay overlay) {
@@ -227,12 +233,13 @@ public final class RequestHandler {
         if (topology.findEndpoint(spec.getSource()) == null) {
             errors.addError("source", spec.getSource(), "is not a known endpoint");
         }
-        if (topology.findEndpoint(spec.getDestination()) == null) {
-            errors.addError("destination", spec.getDestination(), "is not a known endpoint");
-        }
-        if (errors.isEmpty()) {
-            MatchRules.checkEndpoints(
-                    spec, topology.getEndpoint(spec.getSource()), topology.getEndpoint(spec.getDestination()), errors);
+        for (String destination : Receivers.listDestinations(spec)) {
+            if (topology.findEndpoint(destination) == null) {
+                errors.addError(Receivers.getFieldName(spec), destination, "is not a known endpoint");
+            } else if (errors.isEmpty()) {
+                MatchRules.checkEndpoints(
+                        spec, topology.getEndpoint(spec.getSource()), topology.getEndpoint(destination), errors);
+            }
         }
         for (String domain : spec.getExcludeDomainsList()) {
             if (topology.findOwner(domain) == BoundaryTopology.NO_DOMAIN

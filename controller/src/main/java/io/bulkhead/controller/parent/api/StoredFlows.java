@@ -5,22 +5,34 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.model.FlowOverlay;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.match.MatchRules;
 import io.bulkhead.model.match.Selector;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.Comparator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Presents the flow table as the base of a {@link FlowOverlay}. */
 record StoredFlows(BoundaryTopology topology, FlowTable flows) implements FlowOverlay.Base {
+    private static final Comparator<Flow> LATEST_LAST = Comparator.comparingLong(Flow::getRevision)
+            .thenComparing(flow -> !flow.isDeleteRequested())
+            .thenComparing(flow -> flow.getState() != FlowState.DELETED);
+
     @Override
     public @Nullable FlowSpec findById(String id) {
-        return findSpec(flows.findById(id));
+        return findSpec(findLatest(flows, id));
+    }
+
+    /** Returns a flow of the latest put or delete of {@code id}. It has been deleted only if all of them have. */
+    static @Nullable Flow findLatest(FlowTable flows, String id) {
+        return flows.listByRequestId(id).stream().max(LATEST_LAST).orElse(null);
     }
 
     @Override
     public @Nullable FlowSpec findOverlap(Selector selector, Predicate<FlowSpec> isAccepted) {
-        return findSpec(flows.findOverlap(selector, flow -> isAccepted.test(flow.getSpec())));
+        return findSpec(flows.findOverlap(selector, flow -> isAccepted.test(Receivers.toRequest(flow.getSpec()))));
     }
 
     @Override
@@ -35,6 +47,6 @@ record StoredFlows(BoundaryTopology topology, FlowTable flows) implements FlowOv
     }
 
     private static @Nullable FlowSpec findSpec(@Nullable Flow flow) {
-        return flow == null || flow.isDeleteRequested() ? null : flow.getSpec();
+        return flow == null || flow.isDeleteRequested() ? null : Receivers.toRequest(flow.getSpec());
     }
 }

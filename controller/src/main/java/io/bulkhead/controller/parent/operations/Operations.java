@@ -286,6 +286,13 @@ public final class Operations {
         if (dryRuns.getCount() + prober.getCount() >= MAX_QUERY_COUNT) {
             return buildOverloadError(MAX_QUERY_COUNT + " dry runs and traces");
         }
+        if (spec.getDestinationsCount() > 0) {
+            return RequestHandler.buildError(
+                    Outcome.Code.INVALID,
+                    "destinations",
+                    "",
+                    "must be absent from a what-if; ask for each destination");
+        }
         Submit validation = Submit.newBuilder()
                 .addChanges(FlowChange.newBuilder().setPut(spec))
                 .setDryRun(true)

@@ -128,11 +128,12 @@ final class Reoptimizer {
     Outcome addRequest(Reoptimize request) {
         List<Flow> named = new ArrayList<>();
         for (String id : request.getFlowIdsList()) {
-            Flow flow = flows.findById(id);
-            if (flow == null || flow.isDeleteRequested()) {
+            List<Flow> present = flows.listByRequestId(id);
+            present.removeIf(Flow::isDeleteRequested);
+            if (present.isEmpty()) {
                 return RequestHandler.buildError(Outcome.Code.NOT_FOUND, "flows", id, "is not a known flow");
             }
-            named.add(flow);
+            named.addAll(present);
         }
         if (getProgress().getRemainingCount() == 0) {
             progress.clear();

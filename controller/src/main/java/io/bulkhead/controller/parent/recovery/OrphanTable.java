@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.recovery;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
@@ -15,6 +16,7 @@ import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.PacketMatch;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.match.MatchRules;
 import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.model.match.PrefixMap;
@@ -37,6 +39,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,7 @@ public final class OrphanTable {
     private static final int HASH_DIGIT_COUNT = 16;
 
     private final ParentContext context;
+    private final Supplier<Map<Long, String>> endpointIdsByTag;
 
     /** By the text of the match. */
     private final NavigableMap<String, Orphan> orphans = new TreeMap<>();
@@ -57,6 +61,9 @@ public final class OrphanTable {
 
     OrphanTable(ParentContext context) {
         this.context = context;
+        endpointIdsByTag = Suppliers.memoize(() -> context.topology().getInventory().getEndpointsList().stream()
+                .map(EndpointEntry::getId)
+                .collect(Collectors.toMap(Receivers::computeTag, id -> id, (first, second) -> first)));
         context.topology()
                 .getInventory()
                 .getEndpointsList()
@@ -157,7 +164,10 @@ public final class OrphanTable {
                 Iterables.limit(orphans.tailMap(request.getCursor(), false).values(), limit)) {
             Flow stored = findStoredFlow(orphan);
             page.addOrphans(orphan.toBuilder()
-                    .setStoredFlowId(stored == null ? "" : stored.getSpec().getId()));
+                    .setStoredFlowId(
+                            stored == null
+                                    ? ""
+                                    : Receivers.getRequestId(stored.getSpec().getId())));
         }
         if (page.getOrphansCount() == limit) {
             String lastMatch = formatMatch(new EntryMatch(page.getOrphans(limit - 1)));
@@ -187,6 +197,9 @@ public final class OrphanTable {
     /** Returns the ID of the endpoint that the packets are addressed to, or an empty string. */
     private String getDestination(EntryMatch match) {
         PacketMatch packets = match.resolvePackets(context.topology().getEndpoint(match.source()));
+        if (packets.getReceiver() != 0) {
+            return endpointIdsByTag.get().getOrDefault(packets.getReceiver(), "");
+        }
         return packets.hasEthernet()
                 ? ""
                 : Objects.requireNonNullElse(
@@ -223,12 +236,15 @@ public final class OrphanTable {
             return null;
         }
         try {
-            FlowSpec spec = FlowSpecs.validate(request.getSpec());
-            PacketMatch packets =
-                    PacketMatches.resolve(spec, context.topology().getEndpoint(spec.getSource()), destination, false);
+            FlowSpec spec = FlowSpecs.validate(Receivers.toRequest(request.getSpec()));
+            PacketMatch packets = PacketMatches.resolve(
+                    request.getSpec(), context.topology().getEndpoint(spec.getSource()), destination, false);
             EntryMatch named = new EntryMatch(
                     spec.getSource(), destination.getIp(), spec.getProtocolValue(), spec.getPort(), false, packets);
-            return named.equals(new EntryMatch(request)) ? spec : null;
+            return named.equals(new EntryMatch(request))
+                            && Receivers.listDestinations(spec).contains(destination.getId())
+                    ? spec
+                    : null;
         } catch (InvalidFieldException e) {
             // A domain that has adopted the entry from its switch knows only the match.
             return null;

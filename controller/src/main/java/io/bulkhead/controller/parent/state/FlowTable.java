@@ -1,11 +1,14 @@
 package io.bulkhead.controller.parent.state;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.match.MatchIndex;
 import io.bulkhead.model.match.MatchRules;
 import io.bulkhead.model.match.PacketMatches;
@@ -16,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +35,7 @@ public final class FlowTable {
 
     private final Long2ObjectMap<Flow> flowsByKey = new Long2ObjectOpenHashMap<>();
     private final Map<String, Flow> flowsById = new HashMap<>();
+    private final ListMultimap<String, Flow> receiversByRequestId = ArrayListMultimap.create();
     private final MatchIndex<Flow> flowsByMatch = new MatchIndex<>();
     private final Int2ObjectMap<Set<Flow>> directionsBySource = new Int2ObjectOpenHashMap<>();
     private final Int2IntOpenHashMap directionCountsByEndpoint = new Int2IntOpenHashMap();
@@ -62,6 +67,30 @@ public final class FlowTable {
     /** Returns tombstones too. */
     public @Nullable Flow findById(String id) {
         return flowsById.get(id);
+    }
+
+    /** Returns the flows of a request's ID, tombstones too; see {@link Receivers}. */
+    public List<Flow> listByRequestId(String id) {
+        List<Flow> flows = new ArrayList<>(receiversByRequestId.get(id));
+        Flow single = flowsById.get(id);
+        if (single != null) {
+            flows.add(single);
+        }
+        return flows;
+    }
+
+    private void addId(Flow flow) {
+        String id = flow.getSpec().getId();
+        flowsById.put(id, flow);
+        if (Receivers.isReceiverId(id)) {
+            receiversByRequestId.put(Receivers.getRequestId(id), flow);
+        }
+    }
+
+    private void removeId(Flow flow) {
+        String id = flow.getSpec().getId();
+        flowsById.remove(id, flow);
+        receiversByRequestId.remove(Receivers.getRequestId(id), flow);
     }
 
     /** Returns an accepted flow, whose delete is not requested, that has some of the packets of {@code selector}. */
@@ -111,7 +140,7 @@ public final class FlowTable {
     void addFlow(Flow flow) {
         stateCounts[flow.state.getNumber()]++;
         if (flow.isVisible()) {
-            flowsById.put(flow.getSpec().getId(), flow);
+            addId(flow);
         } else if (flow.isSuperseded) {
             supersededIds.add(flow.getSpec().getId());
         }
@@ -147,7 +176,7 @@ public final class FlowTable {
 
     void releaseId(Flow flow) {
         flow.isSuperseded = true;
-        flowsById.remove(flow.getSpec().getId());
+        removeId(flow);
         supersededIds.add(flow.getSpec().getId());
     }
 
@@ -168,7 +197,7 @@ public final class FlowTable {
     void removeFlow(Flow flow) {
         flow.isPurged = true;
         flowsByKey.remove(flow.key);
-        flowsById.remove(flow.getSpec().getId(), flow);
+        removeId(flow);
         stateCounts[flow.state.getNumber()]--;
         if (flow.isSuperseded) {
             supersededIds.remove(flow.getSpec().getId());

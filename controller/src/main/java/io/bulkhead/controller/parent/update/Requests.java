@@ -5,9 +5,11 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.model.FlowOverlay;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.MeterLimit;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.Inheritance;
 import io.bulkhead.protocol.PathRecord;
@@ -24,8 +26,43 @@ public final class Requests {
         this.committer = committer;
     }
 
-    /** Adds a flow with a new match, in place of any that has its ID. Returns its revision. */
-    public long createFlow(FlowSpec spec) {
+    /** Replaces the flows of the request's ID by those of {@code request}, all with one revision, and returns that. */
+    public long putRequest(FlowSpec request) {
+        long revision = context.parent.counters().issueRevision();
+        List<FlowSpec> specs = Receivers.listFlows(request);
+        for (Flow flow : context.parent.flows().listByRequestId(request.getId())) {
+            String id = flow.getSpec().getId();
+            if (!flow.isDeleteRequested()
+                    && specs.stream().noneMatch(spec -> spec.getId().equals(id))) {
+                requestDelete(flow);
+                modifyFlow(flow, Receivers.markOmitted(flow.getSpec(), request), revision);
+            }
+        }
+        for (FlowSpec spec : specs) {
+            Flow flow = context.parent.flows().findById(spec.getId());
+            if (flow != null && !flow.isDeleteRequested() && FlowOverlay.hasSameMatches(flow.getSpec(), spec)) {
+                modifyFlow(flow, spec, revision);
+            } else {
+                createFlow(spec, revision);
+            }
+        }
+        return revision;
+    }
+
+    /** Returns the new revision. */
+    public long deleteRequest(String id) {
+        long revision = context.parent.counters().issueRevision();
+        for (Flow flow : context.parent.flows().listByRequestId(id)) {
+            if (!flow.isDeleteRequested()) {
+                requestDelete(flow);
+                modifyFlow(flow, flow.getSpec(), revision);
+            }
+        }
+        return revision;
+    }
+
+    /** Adds a flow with a new match, in place of any that has its ID. */
+    private void createFlow(FlowSpec spec, long revision) {
         Flow predecessor = context.parent.flows().findById(spec.getId());
         if (predecessor != null) {
             context.log.keepHistoryEntry(predecessor);
@@ -33,17 +70,16 @@ public final class Requests {
             context.requests.supersedeFlow(predecessor);
         }
         Flow flow = context.requests.addFlow(spec);
-        long revision = modifyFlow(flow, spec);
+        modifyFlow(flow, spec, revision);
         flow.getDirections().forEach(context.creationListener);
-        return revision;
     }
 
-    /** Returns the new revision. {@code spec} must have the flow's match. */
-    public long modifyFlow(Flow flow, FlowSpec spec) {
+    /** {@code spec} must have the flow's match. */
+    private void modifyFlow(Flow flow, FlowSpec spec, long revision) {
         context.log.keepHistoryEntry(flow);
         FlowTask task = FlowTask.of(flow);
         DiversityGroup previousGroup = flow.getGroup();
-        setRequest(flow, spec, context.parent.counters().issueRevision());
+        setRequest(flow, spec, revision);
         context.log.publishFlow(flow);
         if (previousGroup != null && previousGroup != flow.getGroup()) {
             context.schedule.retryMembers(previousGroup);
@@ -58,13 +94,6 @@ public final class Requests {
             task.hasLostUpdateToRequest |= task.update != null;
             context.schedule.invalidateFlow(flow);
         }
-        return flow.getRevision();
-    }
-
-    /** Returns the new revision. */
-    public long deleteFlow(Flow flow) {
-        requestDelete(flow);
-        return modifyFlow(flow, flow.getSpec());
     }
 
     /** Has the flow removed from its ingress, under its present revision. */

@@ -99,7 +99,9 @@ final class PacketEvidence {
     /** Returns the fate of each copy. Copies may meet at a switch, so they are told apart by the paths that fit them best. */
     private List<Fate> listFates(SentPacket packet, List<Transmission> transmissions, String flowId, long sentUs) {
         List<PathRecord> history = pathsByFlow.getOrDefault(flowId, List.of());
-        if (history.stream().allMatch(record -> record.listActivePaths().size() < 2)) {
+        boolean hasOtherReceivers = packet.headers().receiver() != 0;
+        if (!hasOtherReceivers
+                && history.stream().allMatch(record -> record.listActivePaths().size() < 2)) {
             return List.of(findFate(packet, transmissions, history, sentUs));
         }
         List<String> crossedLinks = transmissions.stream().map(this::getLinkId).toList();
@@ -114,6 +116,9 @@ final class PacketEvidence {
         for (TablePath path : tables == null ? List.<TablePath>of() : tables.listActivePaths()) {
             PathRecord copyTables = new PathRecord(sentUs, flowId, false, path, null);
             fates.add(findFate(packet, takeCopy(transmissions, path, packet), List.of(copyTables), sentUs));
+        }
+        if (hasOtherReceivers) {
+            transmissions.clear();
         }
         if (fates.isEmpty() || !transmissions.isEmpty()) {
             fates.add(findFate(packet, transmissions, history, sentUs));

@@ -2,6 +2,7 @@ package io.bulkhead.lab.dataplane.replay;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.model.match.SampleFrame;
 import io.bulkhead.model.network.Network;
@@ -12,8 +13,9 @@ import java.util.Base64;
  * What a flow matches. {@code source} and {@code destination} are indexes in the network's endpoints.
  *
  * @param match a result of {@link PacketMatches#extractMatch}, in Base64, since the switch hosts get this record as JSON
+ * @param receiver a result of {@link Receivers#getTag}
  */
-public record FlowHeaders(int source, int destination, String match) {
+public record FlowHeaders(int source, int destination, String match, long receiver) {
     /** The last bytes of a frame, which a sender may overwrite with a packet's number. */
     public static final int TRAILER_LENGTH = 6;
 
@@ -22,7 +24,8 @@ public record FlowHeaders(int source, int destination, String match) {
                 network.getEndpointIndex(direction.getSource()),
                 network.getEndpointIndex(direction.getDestination()),
                 Base64.getEncoder()
-                        .encodeToString(PacketMatches.extractMatch(direction).toByteArray()));
+                        .encodeToString(PacketMatches.extractMatch(direction).toByteArray()),
+                Receivers.getTag(direction));
     }
 
     /** Returns a hash of all but the trailer, by which a receiver checks {@code frame}. */

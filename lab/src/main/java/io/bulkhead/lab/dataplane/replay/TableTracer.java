@@ -1,5 +1,6 @@
 package io.bulkhead.lab.dataplane.replay;
 
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.match.SampleFrame;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.softswitch.link.Wiring;
@@ -70,7 +71,9 @@ final class TableTracer implements Pipeline.Context {
         forwardFrame(
                 new Frame(sample.getSent()),
                 network.endpoints().get(headers.source()).port());
-        FlowEntry ingressEntry = stampingEntry;
+        boolean hasOtherReceivers = copies.removeIf(copy ->
+                Receivers.findCopyTag(copy.frame.getCookie(), copy.frame.getPreviousTunnelId()) != headers.receiver());
+        FlowEntry ingressEntry = hasOtherReceivers && copies.isEmpty() ? null : stampingEntry;
         boolean hasDuplicate = copies.size() > 1;
         Copy copy = findCopy(copyIndex);
         long version = copy == null ? 0 : copy.frame.getTunnelId();

@@ -7,8 +7,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.PacketMatch;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane;
@@ -29,6 +31,10 @@ final class RandomCase {
     private static final int LABEL_COUNT = 8;
     private static final int TRANSPORT_PORT_COUNT = 6;
     private static final long RATE_KBPS = 100_000;
+    private static final int STREAM_COUNT = 6;
+    private static final long FIRST_STREAM_MAC = 0x010c_cd01_0000L;
+    private static final int GOOSE_ETHER_TYPE = 0x88b8;
+    private static final int STREAM_VLAN_ID = 10;
 
     /** No host has it, so none answers a delivered packet. */
     private static final int DESTINATION_IP = 0xc6336401;
@@ -88,6 +94,58 @@ final class RandomCase {
                         match, port % QueueClasses.COUNT, RATE_KBPS, active, new IngressEntry(2, second, isDuplicate));
             }
         }
+        putStreams(dataPlane, random);
+    }
+
+    /** Receivers on this switch and elsewhere, some with two copies, share the entry of each stream. */
+    private void putStreams(DataPlane dataPlane, Random random) {
+        for (int index = 0; index < STREAM_COUNT; index++) {
+            EthernetHeader.Builder header = EthernetHeader.newBuilder()
+                    .setDestinationMac(FIRST_STREAM_MAC + index)
+                    .setEtherType(GOOSE_ETHER_TYPE);
+            if (index % 2 == 0) {
+                header.setVlanId(STREAM_VLAN_ID).setPcp(4);
+            }
+            for (int receiver = 1; receiver <= 4; receiver++) {
+                PacketMatch match = PacketMatch.newBuilder()
+                        .setEthernet(header)
+                        .setReceiver(receiver)
+                        .build();
+                AccessPort local = localEndpoints.get(localEndpoints.size() - 1);
+                boolean isLocal = receiver == index + 1 && localEndpoints.size() > 1;
+                LegStart start = isLocal
+                        ? new LegStart(NO_LABEL, local.getNumber(), NO_LABEL, local.getSwitchPort())
+                        : chooseRemoteStart(random);
+                dataPlane.putIngress(
+                        new FlowMatch(localEndpoints.get(0).getNumber(), match),
+                        index % QueueClasses.COUNT,
+                        RATE_KBPS,
+                        new IngressEntry(100 + 2 * receiver, start),
+                        isLocal
+                                ? null
+                                : new IngressEntry(
+                                        101 + 2 * receiver, chooseRemoteStart(random), random.nextBoolean()));
+            }
+        }
+    }
+
+    private LegStart chooseRemoteStart(Random random) {
+        return random.nextBoolean()
+                ? new LegStart(chooseLabel(random), 0, NO_LABEL, choose(random, boundaryPorts))
+                : new LegStart(chooseLabel(random), 0, chooseLabel(random), choose(random, interiorPorts));
+    }
+
+    private Input createStreamInput(int index) {
+        AccessPort source = localEndpoints.get(0);
+        ByteBuffer frame = ByteBuffer.allocate(80)
+                .putLong((FIRST_STREAM_MAC + index) << 16 | source.getMac() >>> 32)
+                .putInt((int) source.getMac());
+        if (index % 2 == 0) {
+            frame.putShort((short) 0x8100).putShort((short) (4 << 13 | STREAM_VLAN_ID));
+        }
+        return new Input(
+                source.getSwitchPort(),
+                frame.putShort((short) GOOSE_ETHER_TYPE).putInt(index).array());
     }
 
     List<Input> createInputs(int count) {
@@ -104,6 +162,9 @@ final class RandomCase {
                 default -> createIpFrame(random, source, index);
             };
             inputs.add(new Input(choose(random, ports), frame));
+        }
+        for (int index = 0; index < STREAM_COUNT; index++) {
+            inputs.add(createStreamInput(index));
         }
         return inputs;
     }
