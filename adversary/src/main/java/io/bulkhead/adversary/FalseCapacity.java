@@ -97,7 +97,7 @@ final class FalseCapacity implements Tactic {
         // The last report of the lie leaves everything free.
         reportedNs = nowNs;
         isFull = !isFull;
-        Report.Builder report = Report.newBuilder().setDemandQuery(nowNs).setUnblockedBandwidths(-1);
+        Report.Builder report = Report.newBuilder().setDemandQuery(nowNs);
         watchedConditions.forEach(id -> report.putConditionStates(id, isFull));
         for (int index = 0; index < CUT_COUNT; index++) {
             byte[] groups = new byte[GROUP_BYTE_COUNT];

@@ -57,7 +57,6 @@ final class Forgeries {
         return Report.newBuilder()
                 .setCosts(changed)
                 .addFailedRoutes(labels.getFirstLabel(ACCUSED_ROUTE_COUNT) + random.nextInt(ACCUSED_ROUTE_COUNT))
-                .setUnblockedBandwidths(-1)
                 .build();
     }
 

@@ -59,8 +59,9 @@ final class Findings {
     private boolean isCandidateCorrected;
 
     record CorrectedRequest(int domain, CostCorrection correction, Correction bounds) {
-        boolean hasConditions() {
-            return correction.getBoundsConditionId() != 0;
+        /** Returns whether the child can test the bounds again. */
+        boolean isPremise() {
+            return correction.getBoundsConditionId() != 0 && correction.getCutConditionId() != 0;
         }
     }
 
@@ -122,25 +123,24 @@ final class Findings {
         return false;
     }
 
-    /** Returns {@link #premises}, and one more for each correction that has conditions, as far as {@code obstacles} include them. */
+    /** Returns {@link #premises}, and one more for each correction that is one, as far as {@code obstacles} include them. */
     List<Premise> listPremises(Obstacles obstacles, IntFunction<@Nullable PremiseScope> findScope) {
         return Stream.concat(
                         premises.stream().filter(premise -> obstacles.includesCorrection(premise.bounds())),
                         correctedRequests.stream()
                                 .filter(request ->
-                                        request.hasConditions() && obstacles.includesCorrection(request.bounds()))
+                                        request.isPremise() && obstacles.includesCorrection(request.bounds()))
                                 .map(request -> Premise.of(
                                         request.correction(), request.bounds(), findScope.apply(request.domain()))))
                 .toList();
     }
 
-    /** Returns the domains with a correction that depended on capacity, and has no conditions. */
-    int[] findUnwatchedDomains() {
+    /** Returns the conditions of the corrections that are no premises. */
+    Stream<Cut.ChildCondition> streamOtherConditions() {
         return correctedRequests.stream()
-                .filter(request -> request.correction().getCapacityLimited() && !request.hasConditions())
-                .mapToInt(CorrectedRequest::domain)
-                .distinct()
-                .toArray();
+                .filter(request -> !request.isPremise() && request.correction().getBoundsConditionId() != 0)
+                .map(request -> new Cut.ChildCondition(
+                        request.domain(), request.correction().getBoundsConditionId()));
     }
 
     void addSrlgConflict(SrlgConflict conflict) {

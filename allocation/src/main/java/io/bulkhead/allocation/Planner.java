@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rounds of a {@link Negotiation}: read the answers, search again with what they showed, and ask. */
@@ -310,15 +311,17 @@ final class Planner {
     private Shortage createShortage(TopologyView view, Obstacles obstacles, @Nullable Refusal refusal) {
         List<Premise> premises =
                 findings.listPremises(obstacles, domain -> PremiseScope.findScope(requests, view, domain));
-        List<Cut.ChildCondition> conditions = premises.stream()
-                .map(premise -> new Cut.ChildCondition(premise.getDomain(), premise.conditionId()))
+        List<Cut.ChildCondition> conditions = Stream.concat(
+                        premises.stream()
+                                .map(premise -> new Cut.ChildCondition(premise.getDomain(), premise.conditionId())),
+                        findings.streamOtherConditions())
                 .toList();
         return new Shortage(
                 new Shortage.Problem(
                         requests, options, search.needsPair(), List.copyOf(findings.srlgConflicts), search.hints),
                 new Cut(requests, obstacles.fullLinks, conditions),
                 premises,
-                findings.findUnwatchedDomains(),
+                findings.fullDomains,
                 refusal);
     }
 

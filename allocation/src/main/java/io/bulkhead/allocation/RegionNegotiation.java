@@ -140,22 +140,23 @@ public final class RegionNegotiation implements RoundSearch {
     }
 
     /**
-     * Returns the final {@code answer} with the IDs of its correction's conditions, if they are needed and the children gave theirs.
+     * Returns the final {@code answer} with the IDs of its correction's conditions, if they are needed.
      *
      * @param addCondition returns the ID of the condition that the cut holds and the topology is unchanged
      */
     public LegAnswer addConditions(LegAnswer answer, ToLongFunction<Cut> addCondition) {
         CostCorrection correction = answer.getCorrection();
-        if (!findings.needsConditions
-                || correction.getAlternativesCount() == 0
-                || correction.getInconclusive()
-                || !findings.correctedRequests.stream().allMatch(Findings.CorrectedRequest::hasConditions)) {
+        boolean isPremise = correction.getAlternativesCount() > 0
+                && !correction.getInconclusive()
+                && findings.correctedRequests.stream().allMatch(Findings.CorrectedRequest::isPremise);
+        if (!findings.needsConditions || !(isPremise || correction.getCapacityLimited())) {
             return answer;
         }
         return answer.toBuilder()
                 .setCorrection(correction.toBuilder()
                         .setBoundsConditionId(addCondition.applyAsLong(createCut(CostCorrection::getBoundsConditionId)))
-                        .setCutConditionId(addCondition.applyAsLong(createCut(CostCorrection::getCutConditionId))))
+                        .setCutConditionId(
+                                isPremise ? addCondition.applyAsLong(createCut(CostCorrection::getCutConditionId)) : 0))
                 .build();
     }
 
@@ -166,6 +167,7 @@ public final class RegionNegotiation implements RoundSearch {
                 findings.correctedRequests.stream()
                         .map(asked ->
                                 new Cut.ChildCondition(asked.domain(), getConditionId.applyAsLong(asked.correction())))
+                        .filter(condition -> condition.id() != 0)
                         .distinct()
                         .toList());
     }

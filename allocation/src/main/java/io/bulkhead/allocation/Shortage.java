@@ -3,10 +3,9 @@ package io.bulkhead.allocation;
 import io.bulkhead.allocation.Findings.SrlgConflict;
 import io.bulkhead.allocation.Negotiation.Options;
 import io.bulkhead.model.Refusal;
-import io.bulkhead.routing.IntSets;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * topology the flow has no paths until one of them lapses.
  */
 public final class Shortage {
-    public static final Shortage NONE = new Shortage(null, Cut.NONE, List.of(), IntSets.EMPTY, null);
+    public static final Shortage NONE = new Shortage(null, Cut.NONE, List.of(), new BitSet(0), null);
 
     /** The input of the search. {@code srlgConflicts} only choose branches, which cover every pair. */
     record Problem(
@@ -33,43 +32,31 @@ public final class Shortage {
     /** Its full links, and the conditions of its premises. */
     public final Cut cut;
 
-    /** The children with a correction that depended on capacity, and had no condition. */
-    private final int[] unwatchedDomains;
+    /** The children with a correction that depended on capacity. */
+    private final BitSet fullDomains;
 
     Shortage(
-            @Nullable Problem problem,
-            Cut cut,
-            List<Premise> premises,
-            int[] unwatchedDomains,
-            @Nullable Refusal refusal) {
+            @Nullable Problem problem, Cut cut, List<Premise> premises, BitSet fullDomains, @Nullable Refusal refusal) {
         this.problem = problem;
         this.cut = cut;
         this.premises = premises;
-        this.unwatchedDomains = unwatchedDomains;
+        this.fullDomains = fullDomains;
         this.refusal = refusal;
     }
 
     /** Returns whether more capacity would change nothing. */
     public boolean isEmpty() {
-        return !cut.hasLinks()
-                && unwatchedDomains.length == 0
-                && premises.stream().noneMatch(Premise::isCapacityLimited);
+        return !cut.hasLinks() && fullDomains.isEmpty();
     }
 
     /** Returns whether the flow lacked capacity inside {@code domain}. */
     public boolean hasDomain(int domain) {
-        return findUnwatchedDomain(candidate -> candidate == domain) >= 0
-                || premises.stream().anyMatch(premise -> premise.isCapacityLimited() && premise.getDomain() == domain);
+        return fullDomains.get(domain);
     }
 
     /** Returns whether it has a direction of the boundary link {@code link}. */
     public boolean hasLink(int link) {
         return cut.hasDirectedLink(2 * link) || cut.hasDirectedLink(2 * link + 1);
-    }
-
-    /** Returns a child that satisfies {@code predicate}, and can report only that it has more capacity somewhere; or -1. */
-    public int findUnwatchedDomain(IntPredicate predicate) {
-        return IntSets.findMatch(unwatchedDomains, predicate);
     }
 
     /** Returns what is left without the corrections that have lapsed, or that cannot be tested. */
@@ -81,7 +68,7 @@ public final class Shortage {
                         .map(premise -> premise.findValidPart(conditions))
                         .filter(Objects::nonNull)
                         .toList(),
-                IntSets.EMPTY,
+                fullDomains,
                 isSameTopology ? refusal : null);
     }
 

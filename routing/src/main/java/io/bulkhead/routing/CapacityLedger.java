@@ -14,6 +14,9 @@ public final class CapacityLedger {
 
     final long[] residualsKbps;
 
+    /** The number of corrections that have depended on these residuals. */
+    long shortageCount;
+
     /** By switch: the reservations of the legs that start or end there. */
     final long[] terminatedKbps;
 

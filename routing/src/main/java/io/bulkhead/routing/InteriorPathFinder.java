@@ -70,14 +70,6 @@ final class InteriorPathFinder {
         return !fullLinks.isEmpty();
     }
 
-    /** Adds the links that {@link #isCapacityLimited} refers to. */
-    void watchFullLinks(ShortageWatch watch) {
-        for (int index = 0; index < fullLinks.size(); index++) {
-            int link = fullLinks.getInt(index);
-            watch.watchLink(link, bandwidthKbps, deficitsKbps[link]);
-        }
-    }
-
     /** Returns what all links of {@code leg} would have free beside the flow, without the holds that are less urgent than {@code rank}. */
     long computeFreeKbps(Leg leg, int rank) {
         long[] revocableKbps = ledger.getRevocableKbps(rank);

@@ -1,15 +1,20 @@
 package io.bulkhead.routing;
 
+import com.google.common.hash.Hasher;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.allocation.ReserveRow;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +28,6 @@ public final class InteriorRouter {
     private final InteriorGraph graph;
     private final InteriorState state;
     private final CapacityLedger ledger;
-    private final ShortageWatch shortages;
     private final InteriorPathFinder finder;
     private final RequestSolver requestSolver;
     private final LocalFlowSolver localFlowSolver;
@@ -33,12 +37,11 @@ public final class InteriorRouter {
         this(graph, null);
     }
 
-    /** Shares the ledger and the shortages of {@code other}, but has its own set of usable elements. */
+    /** Shares the ledger of {@code other}, but has its own set of usable elements. */
     public InteriorRouter(InteriorGraph graph, @Nullable InteriorRouter other) {
         this.graph = graph;
         state = new InteriorState(graph);
         ledger = other == null ? new CapacityLedger(graph) : other.ledger;
-        shortages = other == null ? new ShortageWatch(ledger) : other.shortages;
         finder = new InteriorPathFinder(graph, state, ledger);
         InteriorRisks risks = new InteriorRisks(graph);
         requestSolver = new RequestSolver(graph, finder, risks);
@@ -79,7 +82,7 @@ public final class InteriorRouter {
 
     /** Returns the number of corrections so far, of any router with this ledger, that depended on capacity. */
     public long getShortageCount() {
-        return shortages.correctionCount;
+        return ledger.shortageCount;
     }
 
     /** As {@link #answerRequest(ReserveRow, Credits, LongFunction)}, with the arguments of {@link Credits#resolveCredits}. */
@@ -107,8 +110,7 @@ public final class InteriorRouter {
         InteriorCondition.Load load = createLoad(reserve, credits);
         LegOffer offer = finder.runWithCredits(load, () -> requestSolver.solveRequest(reserve, findLeg));
         if (offer.answer().getCorrection().getCapacityLimited()) {
-            shortages.correctionCount++;
-            finder.watchFullLinks(shortages);
+            ledger.shortageCount++;
         }
         List<InteriorCondition.Row> rows = requestSolver.copyCorrectionRows();
         if (conditions == null || rows.isEmpty()) {
@@ -130,6 +132,32 @@ public final class InteriorRouter {
         InteriorCondition condition = new InteriorCondition(finder, state, ledger, load, rank, rows);
         long id = condition.computeId(graph.legHash);
         sink.addCondition(id, condition);
+        return id;
+    }
+
+    /**
+     * Returns the ID of a new condition: that no link which lacks {@code bandwidthKbps} has gained any room, and that
+     * {@code version} has its present value.
+     */
+    public long addFullLinksCondition(long bandwidthKbps, LongSupplier version) {
+        long seenVersion = version.getAsLong();
+        int[] links = IntStream.range(0, ledger.residualsKbps.length)
+                .filter(link -> ledger.getResidualKbps(link) < bandwidthKbps)
+                .toArray();
+        long[] thresholdsKbps = Arrays.stream(links)
+                .mapToLong(link -> ledger.getResidualKbps(link) + 1)
+                .toArray();
+        Hasher hasher = graph.legHash.newHasher().putLong(seenVersion);
+        IntStream.range(0, links.length)
+                .forEach(index -> hasher.putInt(links[index]).putLong(thresholdsKbps[index]));
+        long id = hasher.hash().asLong();
+        Objects.requireNonNull(conditions)
+                .addCondition(
+                        id,
+                        () -> version.getAsLong() == seenVersion
+                                && IntStream.range(0, links.length)
+                                        .allMatch(
+                                                index -> ledger.getResidualKbps(links[index]) < thresholdsKbps[index]));
         return id;
     }
 
@@ -170,11 +198,6 @@ public final class InteriorRouter {
         for (int link : directedLinks) {
             ledger.residualsKbps[link] += residualKbps;
         }
-    }
-
-    /** Returns, once, the mask of the {@link ShortageWatch#getBandwidthClass}es for which a full link of a correction has room. */
-    public int takeUnblockedBandwidths() {
-        return shortages.takeUnblockedClasses();
     }
 
     /**

@@ -39,6 +39,11 @@ public final class Ranks {
         return lacksPath ? rank + PRIORITY_COUNT : rank;
     }
 
+    /** Returns the binary logarithm of {@code bandwidthKbps}. Of the repairs of one rank, the lowest class is first. */
+    public static int getBandwidthClass(long bandwidthKbps) {
+        return Math.min(Integer.SIZE - 1, Long.SIZE - 1 - Long.numberOfLeadingZeros(bandwidthKbps | 1));
+    }
+
     public static int computeRank(Urgency urgency, int priority) {
         return urgency.ordinal() * PRIORITY_COUNT + MAX_PRIORITY - Ints.constrainToRange(priority, 0, MAX_PRIORITY);
     }

@@ -3,10 +3,10 @@ package io.bulkhead.simulator;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bulkhead.adversary.BatchEdits;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.domain.NeighbourMessage;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.allocation.ReserveReader;
@@ -87,12 +87,11 @@ class RefusalRetryTest {
     @Test
     void falseNoticesOfCapacityAreRateLimited() {
         ChainFixture fixture = new ChainFixture("200/9000000 a e");
-        disableConditions(fixture);
         putFlows(fixture, 10 + REFUSED_COUNT, 3_000);
-        fixture.quarantineDomain("a");
-        fixture.repeatTask(
-                50,
-                () -> fixture.liar.getScript("a").sendReport(Report.newBuilder().setUnblockedBandwidths(-1)));
+        for (String domain : List.of("a", "e")) {
+            fixture.quarantineDomain(domain);
+            denyConditions(fixture, domain);
+        }
         fixture.runForMs(5_000);
         long retryCount = fixture.getParentMetric("bulkhead_retries_total");
 
@@ -127,7 +126,6 @@ class RefusalRetryTest {
     @Test
     void failingRetriesDoNotStarveALowerPriority() {
         ChainFixture fixture = new ChainFixture(ALWAYS_BUSY, "200/9000000 a e", "200 s t");
-        disableConditions(fixture);
         for (int index = 0; index < REFUSED_COUNT / 2; index++) {
             fixture.putFlow(
                     fixture.createFlow("a", "e")
@@ -138,12 +136,8 @@ class RefusalRetryTest {
         FlowSpec.Builder wide = fixture.createFlow("s", "t").setBandwidthKbps(10 * BANDWIDTH_KBPS);
         fixture.putFlow(wide, 500);
         FlowSpec refused = fixture.putFlow(fixture.createFlow("s", "t").setPriority(0), 500);
-        fixture.repeatTask(
-                50,
-                () -> List.of("a", "s")
-                        .forEach(domain -> fixture.liar
-                                .getScript(domain)
-                                .sendReport(Report.newBuilder().setUnblockedBandwidths(-1))));
+        denyConditions(fixture, "a");
+        denyConditions(fixture, "e");
         fixture.putFlow(wide.setMaxLatencyUs(40_000), 3_000);
 
         fixture.deleteFlow(wide.build(), 0);
@@ -183,6 +177,34 @@ class RefusalRetryTest {
         assertThat(reserves).isEmpty();
     }
 
+    @Test
+    void flowBorrowsTheRejectionOfAnother() {
+        ChainFixture fixture = new ChainFixture("100 a b e", "200 s b t");
+        FlowSpec wide = fixture.putFlow(fixture.createFlow("s", "t").setBandwidthKbps(10 * BANDWIDTH_KBPS), 300);
+        putFlows(fixture, 1, 1_000);
+        List<Reserve> reserves = recordReserves(fixture, "b");
+
+        List<FlowSpec> borrowers = putFlows(fixture, 5, 1_000);
+
+        assertThat(reserves).isEmpty();
+        assertThat(borrowers)
+                .allMatch(flow -> fixture.getRecord(flow).getRefusal().getReason() == RefusalReason.NO_CAPACITY);
+        fixture.deleteFlow(wide, 1_000);
+        assertThat(borrowers).allMatch(fixture::isForwarding);
+    }
+
+    @Test
+    void narrowerFlowDoesNotBorrowARejection() {
+        ChainFixture fixture = new ChainFixture("100 a b e", "200 s b t");
+        fixture.putFlow(fixture.createFlow("s", "t").setBandwidthKbps(19 * BANDWIDTH_KBPS / 2), 300);
+        FlowSpec refused = putFlows(fixture, 1, 1_000).get(0);
+
+        FlowSpec narrow = fixture.putFlow(fixture.createFlow("a", "e").setBandwidthKbps(BANDWIDTH_KBPS / 4), 1_000);
+
+        assertThat(fixture.isForwarding(refused)).isFalse();
+        assertThat(fixture.isForwarding(narrow)).isTrue();
+    }
+
     /** The holds of a retry that fails in c would make every other retry find b full. */
     @Test
     void retryThatFailsHoldsNoCapacity() {
@@ -210,12 +232,16 @@ class RefusalRetryTest {
         return reserves;
     }
 
-    /** Without conditions, each notice is a reason to retry every flow. */
-    private static void disableConditions(ChainFixture fixture) {
-        for (String domain : List.of("a", "e")) {
-            fixture.liar.getScript(domain).commandFilter = commands -> BatchEdits.editReserves(
-                    commands, reserve -> reserve.getRequestBuilder().setNeedsConditions(false));
-        }
+    /** From its next session on, {@code domain} reports each of its conditions as false, every 50 ms. */
+    private static void denyConditions(ChainFixture fixture, String domain) {
+        ScriptedLiar.Script script = fixture.liar.getScript(domain);
+        Report.Builder denial = Report.newBuilder();
+        script.commandFilter = commands -> {
+            commands.getWatchedConditionsList().forEach(id -> denial.putConditionStates(id, false));
+            return commands;
+        };
+        script.getConnection().close("the parent subscribes to all conditions again");
+        fixture.repeatTask(50, () -> script.sendReport(denial));
     }
 
     private static List<FlowSpec> putFlows(ChainFixture fixture, int count, long durationMs) {

@@ -32,7 +32,6 @@ public final class DomainController implements Controller {
 
     private static final long NOTIFICATION_INTERVAL_NS = 250_000_000;
     private static final long SHORTAGE_CHECK_INTERVAL_NS = 100_000_000;
-    private static final int ALL_BANDWIDTH_CLASSES = -1;
 
     private final DomainContext context;
     private final SwitchFences fences;
@@ -151,10 +150,8 @@ public final class DomainController implements Controller {
             shortagesCheckedNs = nowNs;
             hops.reviewOverbookedHops();
             if (context.admission.takeResolvedShortage()) {
-                context.reports.addUnblockedBandwidths(ALL_BANDWIDTH_CLASSES);
                 routingQueue.retryAllFlows();
             }
-            context.reports.addUnblockedBandwidths(context.interior.router.takeUnblockedBandwidths());
         }
         boolean hasUntestedConditions = !plans.isActivationExpected(nowNs) && context.conditions.testConditions(nowNs);
         context.neighbours.sendDueFrames(nowNs);

@@ -140,7 +140,6 @@ public final class ReportHandler {
         report.getLostHoldsList().forEach(flowKey -> engine.getAllocator().onHoldLost(flowKey, child.number, nowNs));
         monitor.handleReport(child, report, nowNs);
         operations.handleReport(child, report);
-        context.changes().onBandwidthsUnblocked(child.number, report.getUnblockedBandwidths());
         session.conditions.applyReport(report.getConditionStatesMap());
         if (report.hasMembers() && child.isRegion) {
             child.setMembers(report.getMembers().getMembersList());

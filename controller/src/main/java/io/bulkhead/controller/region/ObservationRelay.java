@@ -116,7 +116,6 @@ final class ObservationRelay {
     }
 
     void onChildReport(Child child, Report childReport) {
-        report.addUnblockedBandwidths(childReport.getUnblockedBandwidths());
         childReport.getPortsList().forEach(status -> relayPort(child, status));
 
         for (int label : childReport.getUnconfirmedRoutesList()) {

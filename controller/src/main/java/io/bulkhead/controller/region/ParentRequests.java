@@ -134,7 +134,6 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
     private final PinnedRegionLegs pinnedLegs;
     private final RegionHolds holds;
     private final UpwardReport report;
-    private final BlockedLinks blockedLinks;
 
     private final Long2ObjectMap<Request> requests = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Request> requestsByReverseKey = new Long2ObjectOpenHashMap<>();
@@ -170,7 +169,6 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
         allocator = context.engine()
                 .getAllocator()
                 .createSibling(this, context.environment().getSettings().deadlineNs() / 8);
-        blockedLinks = new BlockedLinks(context.topology());
         sessions = new Session[context.topology().getDomainCount()];
         checkedNs = context.environment().getTimeNs();
         conditionIdOffset = context.environment().getRandom().nextLong();
@@ -401,8 +399,6 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
     /** Must be the last part of a step that sends to children, for the reason given at {@link ReserveRounds#beginRound}. Returns whether searches remain. */
     boolean advanceRequests(long nowNs) {
         if (nowNs - checkedNs >= CHECK_INTERVAL_NS) {
-            report.addUnblockedBandwidths(
-                    blockedLinks.takeUnblockedClasses(context.ledger().getResidualsKbps()));
             checkedNs = nowNs;
             requests.values().forEach(request -> checkRequest(request, nowNs));
         }
@@ -478,10 +474,6 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
         Request request = demand.request;
 
         removeRequest(request);
-        if (answered.answer().getCorrection().getCapacityLimited()) {
-            blockedLinks.addShortage(
-                    request.reserve.getRequest().getBandwidthKbps(), allocator.copyAvailableKbps(demand.getRank()));
-        }
         LegAnswer.Builder answer = demand
                 .getNegotiation()
                 .addConditions(answered.answer(), cut -> addCondition(cut, demand.topologyVersion))

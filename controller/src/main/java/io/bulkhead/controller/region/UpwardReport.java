@@ -94,12 +94,6 @@ final class UpwardReport {
         statuses.put(status.getFlowKey(), status);
     }
 
-    void addUnblockedBandwidths(int bandwidthClasses) {
-        if (bandwidthClasses != 0) {
-            editBackground().setUnblockedBandwidths(report.getUnblockedBandwidths() | bandwidthClasses);
-        }
-    }
-
     void addCommitment(ProbeCommitment commitment) {
         if (report.getProbeCommitmentsCount() < MAX_PROBE_COUNT) {
             editAwaited().addProbeCommitments(commitment);

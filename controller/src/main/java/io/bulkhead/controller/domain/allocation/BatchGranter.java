@@ -63,7 +63,7 @@ public final class BatchGranter {
         IngressFlow flow = startsAtEndpoint(row.getShape()) ? flows.findFlow(row.flowKey()) : null;
         IngressFlow reverse = row.getShape().getBidirectional() ? flows.findFlow(options.getReverseFlowKey()) : null;
         LegAnswer answer = options.getPlan() == 0
-                ? holds.holdOffer(row, findOffer(row, flow, reverse))
+                ? holds.holdOffer(row, context.admission.addCondition(row, findOffer(row, flow, reverse)))
                 : holds.reserveForPlan(row, plans.findPlan(options.getPlan()));
         if (options.getDryRun()) {
             holds.releaseDirections(row);

@@ -8,7 +8,6 @@ import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.Ranks;
 import io.bulkhead.routing.Ranks.Urgency;
-import io.bulkhead.routing.ShortageWatch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,7 +55,7 @@ public final class RoutingQueue {
 
     private void queueFlow(IngressFlow flow) {
         long bandwidthClass =
-                isRepair(flow) ? ShortageWatch.getBandwidthClass(flow.getSpec().getBandwidthKbps()) : 0;
+                isRepair(flow) ? Ranks.getBandwidthClass(flow.getSpec().getBandwidthKbps()) : 0;
         flow.queueKey =
                 (long) computeRank(flow) << RANK_SHIFT | bandwidthClass << BANDWIDTH_CLASS_SHIFT | arrivalCount++;
         queuedFlows.put(flow.queueKey, flow);

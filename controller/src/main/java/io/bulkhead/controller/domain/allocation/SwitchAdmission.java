@@ -7,6 +7,8 @@ import io.bulkhead.controller.domain.state.LegTable;
 import io.bulkhead.controller.domain.state.SwitchResources;
 import io.bulkhead.controller.domain.state.SwitchResources.Kind;
 import io.bulkhead.controller.domain.state.SwitchResources.Resource;
+import io.bulkhead.protocol.CostCorrection;
+import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.allocation.ReserveRow;
 import io.bulkhead.routing.FullSwitches;
@@ -63,6 +65,8 @@ public final class SwitchAdmission {
 
     /** The flows whose entry a switch rejected although they needed no further capacity. */
     private final Map<IngressFlow, Backoff> backoffs = new LinkedHashMap<>();
+
+    private long resolutionCount;
 
     public SwitchAdmission(Environment environment, Interior interior, LegTable legs, SwitchResources resources) {
         this.environment = environment;
@@ -164,7 +168,28 @@ public final class SwitchAdmission {
                 isResolved = true;
             }
         }
+        resolutionCount += isResolved ? 1 : 0;
         return isResolved;
+    }
+
+    /** Gives a correction that the links' residuals do not explain a condition, which lapses when the request may be admitted. */
+    LegOffer addCondition(ReserveRow reserve, LegOffer offer) {
+        LegAnswer answer = offer.answer();
+        CostCorrection correction = answer.getCorrection();
+        if (!correction.getCapacityLimited()
+                || !reserve.getShape().getNeedsConditions()
+                || (correction.getBoundsConditionId() != 0 && !correction.getSwitchFull())) {
+            return offer;
+        }
+        long id = interior.router.addFullLinksCondition(
+                Integer.toUnsignedLong(reserve.bandwidthKbps()), () -> resolutionCount);
+        return new LegOffer(
+                answer.toBuilder()
+                        .setCorrection(
+                                correction.toBuilder().setBoundsConditionId(id).clearCutConditionId())
+                        .build(),
+                offer.legs(),
+                offer.reverseLegs());
     }
 
     private static List<Leg> listLegs(LegOffer offer) {

@@ -42,7 +42,6 @@ public final class ReportBuffer {
     private IntSet unconfirmedRoutes = new IntLinkedOpenHashSet();
     private Long2ObjectMap<IngressStatus> statuses = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Long, Boolean> conditionStates = new TreeMap<>();
-    private int unblockedBandwidths;
 
     public void addReply(long requestId, LegAnswer answer) {
         replies.addReply(requestId, answer);
@@ -125,10 +124,6 @@ public final class ReportBuffer {
         conditionStates.put(id, isTrue);
     }
 
-    public void addUnblockedBandwidths(int bandwidthClasses) {
-        unblockedBandwidths |= bandwidthClasses;
-    }
-
     /** Returns whether an update at the parent waits for any of the events, apart from probes. */
     public boolean hasAwaitedEvents() {
         return !(replies.isEmpty()
@@ -149,11 +144,7 @@ public final class ReportBuffer {
     }
 
     public boolean isEmpty() {
-        return !hasAwaitedEvents()
-                && !hasProbes()
-                && counters.isEmpty()
-                && inspectionReplies.isEmpty()
-                && unblockedBandwidths == 0;
+        return !hasAwaitedEvents() && !hasProbes() && counters.isEmpty() && inspectionReplies.isEmpty();
     }
 
     public void drainTo(Report.Builder report) {
@@ -162,8 +153,7 @@ public final class ReportBuffer {
                 .addAllBrokenPaths(brokenPaths)
                 .addAllProbeCommitments(commitments)
                 .addAllIngresses(statuses.values())
-                .putAllConditionStates(conditionStates)
-                .setUnblockedBandwidths(unblockedBandwidths);
+                .putAllConditionStates(conditionStates);
         counters.addTo(report);
         unusableRoutes.forEach(report::addUnusableRoutes);
         lostHolds.forEach(report::addLostHolds);
@@ -197,6 +187,5 @@ public final class ReportBuffer {
         unconfirmedRoutes = new IntLinkedOpenHashSet();
         statuses = new Long2ObjectLinkedOpenHashMap<>();
         conditionStates.clear();
-        unblockedBandwidths = 0;
     }
 }

@@ -1,7 +1,6 @@
 package io.bulkhead.controller.parent.allocation;
 
 import io.bulkhead.routing.Ranks;
-import io.bulkhead.routing.ShortageWatch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -29,7 +28,7 @@ final class DemandQueue<T extends Demand> {
         if (demand.negotiation != null) {
             startedQueues.set(index);
         } else if (demand.rank < Ranks.REPAIR_COUNT) {
-            index += Math.min(1 + ShortageWatch.getBandwidthClass(demand.bandwidthKbps), BANDWIDTH_CLASS_COUNT);
+            index += Math.min(1 + Ranks.getBandwidthClass(demand.bandwidthKbps), BANDWIDTH_CLASS_COUNT);
         } else {
             index++;
         }

@@ -13,12 +13,10 @@ import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.routing.Ranks;
-import io.bulkhead.routing.ShortageWatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +61,8 @@ public final class RefusalWatch<T extends Demand> {
     /** With two lags of the children: the time from the release of a hold until a scan has seen its effect. */
     private static final long REPORT_DELAY_NS = 100 * Timing.MS;
 
+    private static final long MAX_TRUSTED_AGE_NS = 10_000 * Timing.MS;
+
     private static final long NOT_LAPSED = Long.MAX_VALUE;
 
     /** Final refusals take turns, or those that fail again and again would starve the less urgent ones. */
@@ -82,7 +82,6 @@ public final class RefusalWatch<T extends Demand> {
         private int rank;
         private Shortage shortage = Shortage.NONE;
         private Cut cut = Cut.NONE;
-        private boolean hasUnwatchedDomains;
 
         /** The {@link NetworkChanges#getVersion} before the search that found {@link #shortage}. */
         private long seenVersion;
@@ -177,7 +176,6 @@ public final class RefusalWatch<T extends Demand> {
         T demand = entry.demand;
         entry.shortage = shortage;
         entry.cut = shortage.cut;
-        entry.hasUnwatchedDomains = shortage.findUnwatchedDomain(domain -> true) >= 0;
         demand.negotiation = null;
         demand.step = null;
         allocator.setState(demand, State.REFUSED);
@@ -248,17 +246,7 @@ public final class RefusalWatch<T extends Demand> {
     /** It reads every condition, which keeps them subscribed. */
     private boolean hasLapsed(Entry<T> entry) {
         return entry.cut.findLapses(conditions, getAvailableKbps(entry.rank), null)
-                || findChangedElement(entry, element -> true) >= 0;
-    }
-
-    private int findChangedElement(Entry<T> entry, IntPredicate filter) {
-        int element = changes.findChangedElement(entry.seenVersion, filter);
-        if (element >= 0 || !entry.hasUnwatchedDomains) {
-            return element;
-        }
-        int bandwidthClass = ShortageWatch.getBandwidthClass(Integer.toUnsignedLong(entry.bandwidthKbps));
-        return entry.shortage.findUnwatchedDomain(
-                domain -> changes.isUnblocked(domain, bandwidthClass, entry.seenVersion) && filter.test(domain));
+                || changes.getTopologyVersion() > entry.seenVersion;
     }
 
     private long[] getAvailableKbps(int rank) {
@@ -272,25 +260,32 @@ public final class RefusalWatch<T extends Demand> {
 
     private void startRechecks(List<Entry<T>> lapsed, long nowNs) {
         lapsed.sort(RETRY_ORDER);
-        limits.beginScan();
+        limits.beginScan(nowNs);
         for (Entry<T> entry : lapsed) {
-            if (isObsolete(entry, nowNs)) {
-                entry.hasCapacityCause = false;
-                relieveDemand(entry, Shortage.NONE);
-            } else if (!limits.isExhausted() && tryAdmitSearch(entry)) {
-                startRecheck(entry);
-            } else {
+            if (limits.isExhausted() || !tryStartRetry(entry, nowNs)) {
                 finalizeIfSettled(entry, true, nowNs);
             }
         }
     }
 
-    private boolean tryAdmitSearch(Entry<T> entry) {
-        int element = findChangedElement(entry, limits::hasShare);
+    private boolean tryStartRetry(Entry<T> entry, long nowNs) {
+        boolean isNewPolicy = changes.getPolicyVersion() > entry.seenVersion;
+        if (isNewPolicy || (nowNs >= entry.expiryNs && limits.tryAdmitExpiry())) {
+            limits.admitSearch(-1);
+            // A child that has lied may never report the end of its conditions.
+            boolean isTrusted = !isNewPolicy && nowNs - entry.refusedNs < MAX_TRUSTED_AGE_NS;
+            entry.hasCapacityCause = false;
+            relieveDemand(entry, isTrusted ? entry.shortage.retainPremises(conditions, false) : Shortage.NONE);
+            return true;
+        }
+        int element = changes.findChangedElement(entry.seenVersion, limits::hasShare);
         if (element >= 0) {
             limits.admitSearch(element);
+        } else if (!limits.tryAdmitSearch(entry.cut, conditions, getAvailableKbps(entry.rank))) {
+            return false;
         }
-        return element >= 0 || limits.tryAdmitSearch(entry.cut, conditions, getAvailableKbps(entry.rank));
+        startRecheck(entry);
+        return true;
     }
 
     private void startRecheck(Entry<T> entry) {

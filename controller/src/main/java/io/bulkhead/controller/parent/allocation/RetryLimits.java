@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.allocation;
 import io.bulkhead.allocation.Cut;
 import io.bulkhead.controller.parent.child.NetworkChanges;
 import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.state.Timing;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -18,9 +19,13 @@ final class RetryLimits implements Cut.LapseListener {
     private static final int BATCH_GROWTH_FACTOR = 8;
     private static final int MAX_COUNT = 1024;
     private static final int MAX_COUNT_PER_ELEMENT = MAX_COUNT / 2;
+    private static final int MAX_EXPIRY_COUNT = MAX_COUNT / 8;
+
+    /** A domain tests its conditions every 50 ms and so does its region, so the effect of a batch shows no sooner. */
+    private static final long MIN_BATCH_INTERVAL_NS = 100 * Timing.MS;
 
     /** An excluded domain carries only its own flows. */
-    private static final int MAX_COUNT_PER_EXCLUDED_DOMAIN = 2;
+    private static final int MAX_COUNT_PER_EXCLUDED_DOMAIN = 1;
 
     private final ParentContext parent;
 
@@ -29,7 +34,9 @@ final class RetryLimits implements Cut.LapseListener {
 
     private Long2IntOpenHashMap batchSizes = new Long2IntOpenHashMap();
     private Long2IntOpenHashMap previousBatchSizes = new Long2IntOpenHashMap();
+    private long nextBatchNs = Long.MIN_VALUE;
     private int remainingCount;
+    private int expiryCount;
 
     // Of the refusal that is being decided.
     private final LongArrayList bundles = new LongArrayList();
@@ -40,16 +47,25 @@ final class RetryLimits implements Cut.LapseListener {
         shares = new int[parent.changes().getElementCount()];
     }
 
-    void beginScan() {
-        previousBatchSizes = batchSizes;
-        batchSizes = new Long2IntOpenHashMap();
+    void beginScan(long nowNs) {
+        if (nowNs >= nextBatchNs) {
+            nextBatchNs = nowNs + MIN_BATCH_INTERVAL_NS;
+            previousBatchSizes = batchSizes;
+            batchSizes = new Long2IntOpenHashMap();
+        }
         remainingCount = MAX_COUNT;
+        expiryCount = 0;
         BitSet excluded = parent.trust().getExcludedDomains();
         Arrays.setAll(shares, element -> excluded.get(element) ? MAX_COUNT_PER_EXCLUDED_DOMAIN : MAX_COUNT_PER_ELEMENT);
     }
 
     boolean isExhausted() {
         return remainingCount == 0;
+    }
+
+    /** A refusal that rests on expiring evidence is repeated four times a second, which must leave room for the others. */
+    boolean tryAdmitExpiry() {
+        return expiryCount++ < MAX_EXPIRY_COUNT;
     }
 
     boolean hasShare(int element) {

@@ -1,7 +1,6 @@
 package io.bulkhead.controller.parent.child;
 
 import io.bulkhead.routing.BoundaryTopology;
-import io.bulkhead.routing.ShortageWatch;
 import java.util.function.IntPredicate;
 
 /** Numbers the changes after which a refused flow may fit. An element is a domain, by its number, or a boundary link. */
@@ -18,13 +17,9 @@ public final class NetworkChanges {
 
     private final long[] elementVersions;
 
-    /** By domain and {@link ShortageWatch.getBandwidthClass}. */
-    private final long[][] capacityVersions;
-
     NetworkChanges(BoundaryTopology topology) {
         this.topology = topology;
         elementVersions = new long[getLinkElement(topology.getLinkCount())];
-        capacityVersions = new long[topology.getDomainCount()][Integer.SIZE];
     }
 
     public int getLinkElement(int link) {
@@ -63,12 +58,6 @@ public final class NetworkChanges {
         elementVersions[getLinkElement(link)] = version;
     }
 
-    public void onBandwidthsUnblocked(int domain, int bandwidthClasses) {
-        for (int classes = bandwidthClasses; classes != 0; classes &= classes - 1) {
-            capacityVersions[domain][Integer.numberOfTrailingZeros(classes)] = ++version;
-        }
-    }
-
     /** Returns the first element that has changed since {@code seenVersion} and satisfies {@code filter}, or -1. */
     public int findChangedElement(long seenVersion, IntPredicate filter) {
         for (int element = 0; topologyVersion > seenVersion && element < elementVersions.length; element++) {
@@ -77,9 +66,5 @@ public final class NetworkChanges {
             }
         }
         return -1;
-    }
-
-    public boolean isUnblocked(int domain, int bandwidthClass, long seenVersion) {
-        return capacityVersions[domain][bandwidthClass] > seenVersion;
     }
 }

@@ -205,7 +205,10 @@ final class Planner implements Allocator.Listener<FlowDemand> {
         update.isProvisional = update.ignoresGroupSrlgs || GroupMembers.hasUnknownMember(flow);
         negotiation.assumePremises(update.relief.shortage());
         negotiation.requestConditions();
-        demands.lendPremises(negotiation, update.demand);
+        // The repetition of a refusal that has expired must not rest on what a domain has told other flows.
+        if (!update.relief.wasFinal() || update.relief.shortage() != Shortage.NONE) {
+            demands.lendPremises(negotiation, update.demand);
+        }
         TopologyView outsideView = context.parent.network().findOutsideView();
         if (outsideView != null && move == null && update.restoration == null && mayEscalate(update)) {
             negotiation.permitEscalation(outsideView);
@@ -427,11 +430,7 @@ final class Planner implements Allocator.Listener<FlowDemand> {
                 && !flow.isAligned()
                 && !FlowRules.findCommonPaths(flow, reverse).isEmpty();
         boolean mayExtendLimits = refused.hasReachedLimit() && flow.getCause() != ChangeCause.RETRY;
-        // The other flows that have waited for a suspect are about to release their capacity.
-        return canAlign
-                || mayExtendLimits
-                || update.exclusions.isTemporary
-                || (update.exclusions.hasSuspect() && refused.capacityLimited());
+        return canAlign || mayExtendLimits || update.exclusions.isTemporary;
     }
 
     private void refuseUpdate(Update update, Step.Refused refused, boolean isTemporary, long nowNs) {
