@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shortest path from s to t crosses x, which lies inside an honest region. A longer one needs x's neighbours. */
 class RegionAvoidanceTest {
@@ -99,6 +100,40 @@ class RegionAvoidanceTest {
         assertDeliveryWithin(
                 10_000,
                 createFixture(Behavior.SESSION_FLAP, "a x/b d s t", "900 s b a d t; 20 s x a; 169 x b; 601 a t"));
+    }
+
+    /** The probes of the source's region would hide the loss from the top group. */
+    @ParameterizedTest
+    @CsvSource({"a s t/x, 900 s a t; 20 s x a", "s t/c x, 900 s c t; 20 c x t; 247 s c"})
+    void flowThatReturnsToItsRegionLeavesABlackholeWithinTwoSeconds(String regions, String chains) {
+        assertDeliveryWithin(2_000, createFixture(Behavior.SELECTIVE_BLACKHOLE, regions, chains));
+    }
+
+    /** Two losses are next to both x and b, which the flow needs. */
+    @Test
+    void flowGetsAroundALiarAtItsRegionsEntryWithinFourSeconds() {
+        assertDeliveryWithin(
+                4_000, createFixture(Behavior.SESSION_FLAP, "b t x/a s", "900 s b t; 20 s a x b; 432 s x; 521 a s"));
+    }
+
+    @Test
+    void flowThatNeedsAFlappingDomainOfARegionIsRefusedWithinTwoSeconds() {
+        ChainFixture fixture = createFixture(Behavior.PORT_FLAP, "s/a x/t", "20 s a x t");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("s", "t"), 2_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
+    }
+
+    /** The region hands the flow up, and the top group starts without its penalties. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowLeavesABlackholeInItsOwnRegionWithinTwoSeconds() {
+        assertDeliveryWithin(
+                2_000,
+                createFixture(
+                        Behavior.SELECTIVE_BLACKHOLE,
+                        "b c/d s t x",
+                        "900 s c b d t; 20 d x t; 508 s x; 156 b x; 386 b x"));
     }
 
     @Test

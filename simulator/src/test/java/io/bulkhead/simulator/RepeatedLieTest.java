@@ -14,11 +14,11 @@ import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every route through the liar x crosses its honest neighbour a, so their region suspects both. */
+/** Every route through the liar x crosses its honest neighbour a, which is not next to the losses. */
 class RepeatedLieTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void releasedLiarBecomesSuspectAgainBesideASuspectNeighbour(boolean hasRegionFailover) {
+    void releasedLiarBecomesSuspectAgainBesideAnHonestNeighbour(boolean hasRegionFailover) {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST,
                 Map.of("s", "west", "a", "middle", "x", "middle", "t", "east", "p", "north", "q", "south"),

@@ -68,6 +68,20 @@ class RerouteBoundTest {
                 new ChainFixture("100 a b e", "200 a w e", "300 a x e", "400 a y e", "500 a z e", "900 a c e")));
     }
 
+    /** The search for an alternative meets the later ones. */
+    @Test
+    void flowIsReroutedBesideFourStallingDomains() {
+        ChainFixture fixture =
+                new ChainFixture("100 a b e", "200 a w e", "300 a x e", "400 a y e", "500 a z e", "900 a c e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        List.of("w", "x", "y", "z")
+                .forEach(id -> fixture.liar.getScript(id).reportFilter =
+                        report -> report.toBuilder().clearReplies().build());
+        fixture.cutLink("a-b");
+
+        assertRerouted(fixture.measureMsUntil(() -> fixture.isForwarding(flow)));
+    }
+
     private static long measureMsBesideFlappingDomains(List<String> liarIds, ChainFixture fixture) {
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
         checkState(fixture.isRoutedThrough(flow, "b"));

@@ -18,7 +18,7 @@ import java.util.TreeMap;
 
 /** The boundary links that are up, but a last resort for new paths. A child speaks only of its own ends. */
 public final class LinkFaults {
-    private static final long EXCUSE_LIFETIME_NS = 60_000 * Timing.MS;
+    private static final long EXPLANATION_LIFETIME_NS = 60_000 * Timing.MS;
 
     private final BoundaryTopology topology;
     private final NetworkChanges changes;
@@ -35,8 +35,8 @@ public final class LinkFaults {
     private final Int2LongMap legFaultEndsNs = new Int2LongOpenHashMap();
     private final Int2LongMap linkFaultEndsNs = new Int2LongOpenHashMap();
 
-    /** By link: the time until which an excused loss makes it a last resort. */
-    private final Int2LongMap excuseEndsNs = new Int2LongLinkedOpenHashMap();
+    /** By link: the time until which an explained loss makes it a last resort. */
+    private final Int2LongMap explainedLossEndsNs = new Int2LongLinkedOpenHashMap();
 
     private BitSet faultyLinks = new BitSet();
 
@@ -51,11 +51,11 @@ public final class LinkFaults {
     /** Replaces the child's earlier findings. */
     public void setFindings(int domain, Findings findings, long nowNs) {
         if (childrenWithFaultyLegs.get(domain)) {
-            legFaultEndsNs.put(domain, nowNs + EXCUSE_LIFETIME_NS);
+            legFaultEndsNs.put(domain, nowNs + EXPLANATION_LIFETIME_NS);
         }
         findingsByExit.keySet().stream()
                 .filter(exit -> findCause(exit) != Cause.NONE || findCause(exit ^ 1) != Cause.NONE)
-                .forEach(exit -> linkFaultEndsNs.put(exit >> 1, nowNs + EXCUSE_LIFETIME_NS));
+                .forEach(exit -> linkFaultEndsNs.put(exit >> 1, nowNs + EXPLANATION_LIFETIME_NS));
         childrenWithFaultyLinks.set(domain, findings.getHasFaultyLinks());
         childrenWithFaultyLegs.set(
                 domain,
@@ -85,17 +85,17 @@ public final class LinkFaults {
     }
 
     /**
-     * Returns whether a port's fault explains a loss between two observers of {@code route}, so that no domain is blamed. So
+     * Returns whether a port's fault explains a loss between two observers of {@code route}, so that no domain is penalized. So
      * that no liar gains by such a finding, the link before the fault becomes a last resort.
      */
-    public boolean excuseLoss(Route route, int fromIndex, int toIndex, long nowNs) {
+    public boolean explainLoss(Route route, int fromIndex, int toIndex, long nowNs) {
         for (int index = Math.max(0, fromIndex - 1); index < toIndex; index++) {
             int link = route.links[index];
             int domain = route.domains[index + 1];
             boolean hasLinkFault = findCause(link) != Cause.NONE || linkFaultEndsNs.containsKey(link >> 1);
             boolean hasLegFault = childrenWithFaultyLegs.get(domain) || legFaultEndsNs.containsKey(domain);
             if ((index >= fromIndex && hasLinkFault) || (index + 1 < toIndex && hasLegFault)) {
-                excuseEndsNs.put(route.getPort(index), nowNs + EXCUSE_LIFETIME_NS);
+                explainedLossEndsNs.put(route.getPort(index), nowNs + EXPLANATION_LIFETIME_NS);
                 updateLinks();
                 return true;
             }
@@ -103,10 +103,11 @@ public final class LinkFaults {
         return false;
     }
 
-    public void expireExcuses(long nowNs) {
+    public void expireExplanations(long nowNs) {
         legFaultEndsNs.values().removeIf((long endNs) -> nowNs - endNs >= 0);
         linkFaultEndsNs.values().removeIf((long endNs) -> nowNs - endNs >= 0);
-        if (!excuseEndsNs.isEmpty() && excuseEndsNs.values().removeIf((long endNs) -> nowNs - endNs >= 0)) {
+        if (!explainedLossEndsNs.isEmpty()
+                && explainedLossEndsNs.values().removeIf((long endNs) -> nowNs - endNs >= 0)) {
             updateLinks();
         }
     }
@@ -115,7 +116,7 @@ public final class LinkFaults {
         BitSet previous = impairedLinks;
         faultyLinks = new BitSet();
         impairedLinks = new BitSet();
-        excuseEndsNs.keySet().forEach((int link) -> faultyLinks.set(link));
+        explainedLossEndsNs.keySet().forEach((int link) -> faultyLinks.set(link));
         findingsByExit.forEach((exit, finding) -> {
             faultyLinks.set(exit >> 1);
             Cause cause = PortCauses.selectWorse(finding.getInboundCause(), finding.getOutboundCause());

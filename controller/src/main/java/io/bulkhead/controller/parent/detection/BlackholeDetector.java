@@ -46,7 +46,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
     private final Int2ObjectMap<TransitSurvey> surveysByDomain = new Int2ObjectLinkedOpenHashMap<>();
 
     /** By domain that is only reported as silent: the others that could have caused all its losses. */
-    private final Int2ObjectMap<BitSet> alternativeCulprits = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<BitSet> alternativeCauses = new Int2ObjectLinkedOpenHashMap<>();
 
     private final BitSet excludedDomains = new BitSet();
     private final BitSet domainsMissingPackets = new BitSet();
@@ -92,7 +92,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
 
     @Override
     public void onPacketsMissing(Route route, int fromIndex, int toIndex) {
-        // The pairs that span more add no domain that can be the only culprit.
+        // The pairs that span more add no domain that can be the only cause.
         for (int index = Math.max(1, fromIndex); toIndex - fromIndex <= 2 && index <= toIndex; index++) {
             if (index < route.links.length && (toIndex - fromIndex == 1 || index == fromIndex + 1)) {
                 domainsMissingPackets.set(route.domains[index]);
@@ -140,7 +140,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
         for (Child child : children.getAll()) {
             TransitSurvey survey = surveysByDomain.get(child.number);
             if (survey != null && trust.getLinkFaults().hasFaults()) {
-                removeExcusedLosses(child.number, survey, nowNs);
+                removeExplainedLosses(child.number, survey, nowNs);
             }
             if (survey != null && (survey.hasNewFindings || isNewlyExcluded(child.number))) {
                 survey.hasNewFindings = false;
@@ -153,18 +153,18 @@ final class BlackholeDetector implements RouteChecks.Listener {
             }
             excludedDomains.set(child.number, trust.isBlackhole(child.number));
         }
-        alternativeCulprits
+        alternativeCauses
                 .int2ObjectEntrySet()
                 .removeIf(entry -> withdrawIfExplained(entry.getIntKey(), entry.getValue()));
         shutdown.shutRoutes(nowNs);
     }
 
     /** A port's fault may be found after the loss that it causes. */
-    private void removeExcusedLosses(int domain, TransitSurvey survey, long nowNs) {
+    private void removeExplainedLosses(int domain, TransitSurvey survey, long nowNs) {
         boolean isChanged = survey.losses
                 .entrySet()
                 .removeIf(entry -> trust.getLinkFaults()
-                        .excuseLoss(
+                        .explainLoss(
                                 entry.getKey(),
                                 entry.getValue().fromIndex(),
                                 entry.getValue().toIndex(),
@@ -235,25 +235,25 @@ final class BlackholeDetector implements RouteChecks.Listener {
             }
             return;
         }
-        List<BitSet> culpritSets = survey.listCulprits();
+        List<BitSet> causeSets = survey.listCauses();
         boolean deliversNothing =
                 survey.deliveries.isEmpty() && survey.losses.values().stream().anyMatch(Loss::isConfirmed);
         boolean isKnownLiar = trust.hasMisbehaved(domain) || trust.isBlackhole(domain);
-        boolean isCulprit = isKnownLiar || trust.isSuspect(domain);
-        FaultHypotheses hypotheses = new FaultHypotheses(domain, culpritSets);
+        boolean isSuspect = isKnownLiar || trust.isSuspect(domain);
+        FaultHypotheses hypotheses = new FaultHypotheses(domain, causeSets);
         if (!isKnownLiar && !survey.isLossProven()) {
             // A stalled domain must lose neither its routes nor, for longer than its stall, its trust.
-            if (isCulprit) {
+            if (isSuspect) {
                 evacuateDomain(domain, survey, hypotheses);
             }
             return;
         }
-        if (isCulprit) {
+        if (isSuspect) {
             trust.markSilent(domain);
         } else if (deliversNothing && !child.isRegion) {
-            reportSilence(domain, culpritSets);
+            reportSilence(domain, causeSets);
         }
-        boolean mayExclude = isKnownLiar || (isCulprit && hypotheses.justifiesExclusion(findNeighbours(domain)));
+        boolean mayExclude = isKnownLiar || (isSuspect && hypotheses.justifiesExclusion(findNeighbours(domain)));
         survey.nearlyProvenNs = mayExclude ? Math.min(survey.nearlyProvenNs, nowNs) : Long.MAX_VALUE;
         if (mayExclude && deliversNothing && survey.isLossTotal()) {
             trust.exclude(domain, survey.passesProbes, nowNs);
@@ -317,11 +317,11 @@ final class BlackholeDetector implements RouteChecks.Listener {
     }
 
     /** Too few routes cross the domain to tell it from their other domains, so this changes only its status. */
-    private void reportSilence(int domain, List<BitSet> culpritSets) {
-        BitSet alternatives = (BitSet) culpritSets.get(0).clone();
-        culpritSets.forEach(alternatives::and);
+    private void reportSilence(int domain, List<BitSet> causeSets) {
+        BitSet alternatives = (BitSet) causeSets.get(0).clone();
+        causeSets.forEach(alternatives::and);
         if (alternatives.stream().noneMatch(trust::isSuspect)) {
-            alternativeCulprits.put(domain, alternatives);
+            alternativeCauses.put(domain, alternatives);
             trust.markSilent(domain);
         }
     }

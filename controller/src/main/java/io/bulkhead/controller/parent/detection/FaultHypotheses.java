@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * The small sets of lying domains that could have caused or invented some losses, if one accused domain is honest. Each
- * loss has a set of possible culprits, and a hypothesis has a member of each.
+ * loss has a set of possible causes, and a hypothesis has a member of each.
  */
 final class FaultHypotheses {
     /** More domains than this would have to collude to have an honest one evacuated. */
@@ -14,13 +14,13 @@ final class FaultHypotheses {
 
     private final List<BitSet> liarSets = new ArrayList<>();
 
-    FaultHypotheses(int accusedDomain, List<BitSet> culpritSets) {
-        addHypotheses(new BitSet(), accusedDomain, culpritSets);
+    FaultHypotheses(int accusedDomain, List<BitSet> causeSets) {
+        addHypotheses(new BitSet(), accusedDomain, causeSets);
     }
 
-    private void addHypotheses(BitSet liars, int accusedDomain, List<BitSet> culpritSets) {
-        BitSet unexplained = culpritSets.stream()
-                .filter(culprits -> !culprits.intersects(liars))
+    private void addHypotheses(BitSet liars, int accusedDomain, List<BitSet> causeSets) {
+        BitSet unexplained = causeSets.stream()
+                .filter(causes -> !causes.intersects(liars))
                 .findFirst()
                 .orElse(null);
         if (unexplained == null) {
@@ -29,7 +29,7 @@ final class FaultHypotheses {
             unexplained.stream().filter(domain -> domain != accusedDomain).forEach(domain -> {
                 BitSet moreLiars = (BitSet) liars.clone();
                 moreLiars.set(domain);
-                addHypotheses(moreLiars, accusedDomain, culpritSets);
+                addHypotheses(moreLiars, accusedDomain, causeSets);
             });
         }
     }

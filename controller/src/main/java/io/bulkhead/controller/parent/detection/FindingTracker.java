@@ -118,7 +118,7 @@ public final class FindingTracker {
         boolean endsRestoration = hasWaitEnded && hasReport;
         if (nowNs - nextScanNs >= 0 || endsRestoration) {
             nextScanNs = nowNs + SCAN_INTERVAL_NS;
-            linkFaults.expireExcuses(nowNs);
+            linkFaults.expireExplanations(nowNs);
             addAffectedFlows();
             affectedFlows.removeIf(direction -> !submitFindings(direction));
         }

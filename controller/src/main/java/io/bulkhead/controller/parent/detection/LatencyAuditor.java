@@ -358,7 +358,7 @@ public final class LatencyAuditor {
             return audit.probeCount >= MAX_PROBE_COUNT || isRuledOut;
         }
         long measuredNs = quartileNs - SPREAD_MULTIPLE * (audit.getQuartileNs(3) - audit.getQuartileNs(1));
-        // Blame needs a wider margin than a move: the latency of a whole path.
+        // A suspicion needs a wider margin than a move: the latency of a whole path.
         if (route.paths.stream().anyMatch(path -> measuredNs > path.getRecord().getLatencyUs() * NS_PER_US)) {
             slowRouteCount++;
             attribution.recordDelay(route, nowNs);

@@ -317,9 +317,9 @@ final class RouteChecks {
                 .noneMatch(domain -> children.getChild(domain).hasUnreachableDomain());
         Evidence evidence = loss.getEvidence(isPinged);
         // A faulty port may pass other frames than these, so its route is not shut either.
-        boolean isExcused = trust.getLinkFaults().excuseLoss(route, loss.fromIndex(), loss.toIndex(), nowNs);
+        boolean isExplained = trust.getLinkFaults().explainLoss(route, loss.fromIndex(), loss.toIndex(), nowNs);
         // A domain that cannot report its cuts explains the loss, and gets no new path anyway.
-        if (!isExcused && !loss.spansTransitDomain(route, this::cannotReportCuts)) {
+        if (!isExplained && !loss.spansTransitDomain(route, this::cannotReportCuts)) {
             if (evidence != Evidence.LATE) {
                 attribution.recordLoss(
                         route,
@@ -337,13 +337,13 @@ final class RouteChecks {
                     route, evidence == Evidence.LATE ? LATE_HEALTH : LOSSY_HEALTH, loss.fromIndex(), loss.toIndex());
             lossy.hasSteadyLoss |= loss.kind() == Loss.Kind.STEADY;
             lossy.deliversSomePackets |= check.meter.losesSomeProbes();
-            if (loss.kind() == Loss.Kind.TOTAL && !isExcused) {
+            if (loss.kind() == Loss.Kind.TOTAL && !isExplained) {
                 applySilence(lossy, loss, isPinged, nowNs);
             }
         }
     }
 
-    /** A region's word about its domains must not excuse it. */
+    /** A region's word about its domains must not clear it. */
     private boolean cannotReportCuts(int domain) {
         return children.findSession(domain) == null && domain != topology.getOutsideDomain();
     }

@@ -377,6 +377,11 @@ public final class RouteMonitor implements RouteTable.Listener {
         closed.anomalies.stream()
                 .filter(anomaly -> anomaly.isSilent() && anomaly.toIndex() == anomaly.fromIndex() + 1)
                 .forEach(anomaly -> locateSilence(anomaly.route(), anomaly.toIndex()));
+        // The group above sees more between two visits of an inherited route, and would take this one's probes for
+        // data.
+        closed.anomalies.removeIf(
+                anomaly -> Arrays.stream(anomaly.route().domains, anomaly.fromIndex(), anomaly.toIndex())
+                        .anyMatch(domain -> domain == topology.getOutsideDomain()));
         closed.anomalies.forEach(anomaly -> checks.checkRoute(anomaly.route(), anomaly.isSilent(), nowNs));
         closed.observations.forEach(
                 (route, isObserved) -> health.setMeasurement(route, route.getMeasurement(), !isObserved));

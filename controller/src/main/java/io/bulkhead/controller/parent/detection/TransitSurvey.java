@@ -101,8 +101,8 @@ final class TransitSurvey {
                 && total.getCount() > MIN_SILENT_PER_DELIVERING_COUNT * (losses.size() - total.getCount());
     }
 
-    /** Returns the possible culprits of each loss. */
-    List<BitSet> listCulprits() {
+    /** Returns the possible causes of each loss. */
+    List<BitSet> listCauses() {
         return losses.entrySet().stream()
                 .map(entry -> LossAttribution.getCauses(
                         entry.getKey(), entry.getValue().toIndex()))

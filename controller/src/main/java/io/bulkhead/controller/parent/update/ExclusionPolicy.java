@@ -175,8 +175,10 @@ final class ExclusionPolicy {
         impairingDomains.stream()
                 .filter(topology::isMember)
                 .forEach(domain -> penalties.merge(topology.getOwner(domain), 1, Integer::sum));
+        // A region that has cost less than some domain is not the cause of every failure.
+        int minPenalty = Math.max(1, hasSuspect() ? FailureHistory.getPenalty(flow, suspects[0]) : 0);
         return penalties.keySet().stream()
-                .filter(region -> penalties.getOrDefault(region, 0) > 0 && !flow.hasEndpointIn(region))
+                .filter(region -> penalties.getOrDefault(region, 0) >= minPenalty && !flow.hasEndpointIn(region))
                 .sorted(Comparator.comparing(penalties::get).reversed())
                 .toList();
     }
@@ -272,9 +274,9 @@ final class ExclusionPolicy {
                 : spec;
     }
 
-    /** Returns the child with the highest penalty if the flow needs each of the suspects, or -1. */
+    /** Returns the domain with the highest penalty if the flow needs each of the suspects, or -1. */
     int findUnavoidableSuspect() {
-        return hasSuspect() && level >= suspectLevelCount && !topology.isMember(suspects[0]) ? suspects[0] : -1;
+        return hasSuspect() && level >= suspectLevelCount ? suspects[0] : -1;
     }
 
     /** Admits other last resorts, or returns false if no further search is allowed. */

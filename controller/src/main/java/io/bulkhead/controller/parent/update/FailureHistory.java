@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -188,7 +189,9 @@ final class FailureHistory {
         for (Int2ObjectMap.Entry<Penalty> entry : penalties.int2ObjectEntrySet()) {
             int domain = entry.getIntKey();
             int penalty = entry.getValue().value();
-            if (penalty >= EXCLUDING_MULTIPLE * getAllowedPenalty(topology.isRegion(domain))) {
+            // Domains that were next to the same losses stay last resorts: the flow may need the honest one.
+            if (penalty >= EXCLUDING_MULTIPLE * getAllowedPenalty(topology.isRegion(domain))
+                    && Collections.frequency(penalties.values(), entry.getValue()) == 1) {
                 excludedDomains.set(domain);
                 hasExcluded = true;
             } else if (penalty >= LAST_RESORT_PENALTY) {

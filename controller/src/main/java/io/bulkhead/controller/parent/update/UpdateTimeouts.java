@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.update.Update.Alternative;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.routing.BoundaryTopology;
 import java.util.BitSet;
 import java.util.List;
 
@@ -11,6 +12,7 @@ final class UpdateTimeouts {
     final Alternatives alternatives;
 
     private final EngineContext context;
+    private final BoundaryTopology topology;
     private final Children children;
     private final ActiveUpdates updates;
     private final Refusals refusals;
@@ -19,6 +21,7 @@ final class UpdateTimeouts {
         this.context = context;
         this.updates = updates;
         this.refusals = refusals;
+        topology = context.parent.topology();
         children = context.children;
         alternatives = new Alternatives(context, updates);
     }
@@ -77,7 +80,8 @@ final class UpdateTimeouts {
                 .forEach(update -> context.schedule.invalidateFlow(update.flow));
         for (Update update : ActiveUpdates.filterUpdates(delayed, candidate -> hasUsedUpDeadline(candidate, nowNs))) {
             int domain = update.exclusions.findUnavoidableSuspect();
-            refusals.publishUnavailable(update.flow, children.getChild(domain), "completes no update in time");
+            refusals.publishUnavailable(
+                    update.flow, children.getChild(topology.getOwner(domain)), "completes no update in time");
             FailureHistory.recordTimeout(
                     update.flow, domain, updates.computeFailurePenalty(domain, nowNs - update.startNs, nowNs), nowNs);
             updates.restartUpdate(update, nowNs);
@@ -162,12 +166,12 @@ final class UpdateTimeouts {
         int domain = update.exclusions.findUnavoidableSuspect();
         if (domain < 0
                 || !context.faultScores.isImplicated(domain, nowNs)
-                || !hasTotalLimit(update, domain)
-                || !update.hasDomain(domain)
+                || update.flow.getState() == FlowState.REFUSED
+                || !update.hasDomain(topology.getOwner(domain))
                 || update.revision != update.flow.getRevision()) {
             return false;
         }
-        int remainingPenalty = FailureHistory.getAllowedPenalty(children.getChild(domain).isRegion)
+        int remainingPenalty = FailureHistory.getAllowedPenalty(topology.isRegion(domain))
                 - FailureHistory.getPenalty(update.flow, domain);
         return remainingPenalty > 0
                 && updates.computeFailurePenalty(domain, nowNs - update.startNs, nowNs) >= remainingPenalty;
@@ -224,8 +228,9 @@ final class UpdateTimeouts {
         return earlierPenalty + update.getPenalty(domain) + updates.convertToPenalty(delayNs);
     }
 
-    /** A refused flow gains nothing by giving up a domain that it needs, and a long negotiation would never finish. */
-    private static boolean hasTotalLimit(Update update, int domain) {
-        return update.flow.getState() != FlowState.REFUSED || update.exclusions.findUnavoidableSuspect() != domain;
+    /** A refused flow gains nothing by giving up a child that it needs, and a long negotiation would never finish. */
+    private boolean hasTotalLimit(Update update, int child) {
+        int suspect = update.exclusions.findUnavoidableSuspect();
+        return update.flow.getState() != FlowState.REFUSED || suspect < 0 || topology.getOwner(suspect) != child;
     }
 }

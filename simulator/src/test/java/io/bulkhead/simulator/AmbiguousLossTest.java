@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Domain c of the region "middle" drops packets, and the losses do not show whether it is b or c. */
-class CulpritSetTest {
+class AmbiguousLossTest {
     private static final String SERIES = "200 a b c e,200 f b,200 c d";
 
     private ChainFixture fixture;
@@ -42,7 +42,7 @@ class CulpritSetTest {
     }
 
     @Test
-    void flowsReturnWhenTheSetExpires() {
+    void flowsReturnWithoutARelease() {
         refuseFlowsAndEndBlackhole();
 
         assertThat(fixture.measureMsUntil(() -> flows.stream().allMatch(fixture::isForwarding)))
