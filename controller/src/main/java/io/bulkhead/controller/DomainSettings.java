@@ -8,7 +8,7 @@ import io.bulkhead.model.QueueModel;
  *
  * @param legDrainNs how long an unused leg keeps its entries, beyond its latency: for the packets that are still queued
  * @param batchIntervalNs between batches, after a burst that serves one update
- * @param maxBatchDelayNs for a batch that nobody awaits, and between the batches of a storm
+ * @param maxBatchDelayNs for a batch that nobody awaits, and twice the time between the batches of a storm
  * @param stormEventIntervalNs broken paths and commands that are more frequent than this show a storm
  * @param stormDurationNs after a failure, cleanups and link verification wait this long
  * @param cleanupIntervalNs between the batches of work that no flow waits for, in an idle domain

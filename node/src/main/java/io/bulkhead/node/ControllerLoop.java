@@ -1,9 +1,6 @@
 package io.bulkhead.node;
 
 import io.bulkhead.controller.Controller;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -12,19 +9,12 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The controller's thread. It runs the inputs that are waiting, steps the controller once, and repeats, so batches
  * grow with the load and an input never waits for a timer. Without a controller it sleeps until the next input.
  */
 final class ControllerLoop implements Executor {
-    private static final Logger LOG = LoggerFactory.getLogger(ControllerLoop.class);
-
-    /** At -4, the thread waited for a core for a fifth of a storm. */
-    private static final String STORM_NICENESS = "-15";
-
     private final BlockingQueue<Runnable> inputs = new LinkedBlockingQueue<>();
     private final List<Runnable> batch = new ArrayList<>();
     private final Thread thread = new Thread(this::runLoop, "controller");
@@ -47,28 +37,10 @@ final class ControllerLoop implements Executor {
         thread.setUncaughtExceptionHandler((unused, cause) -> onDeath.accept(cause));
     }
 
-    /** Sets the thread's niceness to -4, or to {@link #STORM_NICENESS} for a large network, if the process may. */
     @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it: every flow waits for this thread.
-    void raisePriority(boolean isLargeNetwork) {
+    void raisePriority() {
         thread.setPriority(Thread.MAX_PRIORITY);
-        if (isLargeNetwork) {
-            execute(ControllerLoop::reniceCurrentThread);
-        }
-    }
-
-    /** The JVM has no call for a niceness below -4. */
-    private static void reniceCurrentThread() {
-        try {
-            String threadId = Files.readSymbolicLink(Path.of("/proc/thread-self"))
-                    .getFileName()
-                    .toString();
-            new ProcessBuilder("renice", "-n", STORM_NICENESS, "-p", threadId)
-                    .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                    .start();
-        } catch (IOException e) {
-            LOG.debug("Cannot set the niceness of the controller's thread", e);
-        }
+        execute(Niceness::prioritizeCurrentThread);
     }
 
     /** While no input arrives, the time between steps doubles up to {@code maxIdleWaitNs}. */

@@ -17,12 +17,16 @@ final class IdleCollector {
     /** How the name of the pool of new objects ends, in each generational collector. */
     private static final String EDEN_POOL_NAME = "Eden Space";
 
+    /** A storm lasts longer than its failures, which is all that a controller calls urgent. */
+    static final int MIN_CALM_POLL_COUNT = 16;
+
     private static final int MAX_USED_PERCENT = 35;
     private static final int FILLER_BYTES = 256 << 10;
 
     private final Supplier<MemoryUsage> edenUsage;
     private final BooleanSupplier isUrgent;
     private final Executor workers;
+    private int remainingCalmPollCount;
     private volatile boolean isFilling;
 
     /** Keeps the compiler from removing the allocation. */
@@ -47,7 +51,11 @@ final class IdleCollector {
     /** Call this every {@link #POLL_INTERVAL_MS}. */
     void poll() {
         MemoryUsage usage = edenUsage.get();
-        if (!isFilling && 100 * usage.getUsed() > MAX_USED_PERCENT * usage.getCommitted()) {
+        remainingCalmPollCount =
+                isUrgent.getAsBoolean() ? MIN_CALM_POLL_COUNT : Math.max(0, remainingCalmPollCount - 1);
+        if (remainingCalmPollCount == 0
+                && !isFilling
+                && 100 * usage.getUsed() > MAX_USED_PERCENT * usage.getCommitted()) {
             isFilling = true;
             workers.execute(() -> fillEden(usage.getUsed()));
         }

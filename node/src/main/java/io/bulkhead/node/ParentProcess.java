@@ -62,8 +62,7 @@ public final class ParentProcess extends ReplicaProcess {
 
         ControllerLoop loop = new ControllerLoop(this::fail, this::fail);
         // Every update passes through this one thread, and it waits for the helpers.
-        ParentInventory inventory = directory.readParentInventory();
-        loop.raisePriority(inventory.getEndpointsCount() >= MIN_WARM_UP_ENDPOINT_COUNT);
+        loop.raisePriority();
         addResource(loop::stop);
         ReplayExecutors executors = new ReplayExecutors(
                 loop,
@@ -71,7 +70,7 @@ public final class ParentProcess extends ReplicaProcess {
                         .mapToObj(index -> createThreadPool("output", 1))
                         .toList(),
                 createWorkers(),
-                createThreadPool("helper", MAX_HELPER_COUNT, Thread.MAX_PRIORITY));
+                createUrgentThreadPool("helper", MAX_HELPER_COUNT));
         Transport transport = addResource(new Transport(credentials, limitToCoreCount(MAX_IO_THREAD_COUNT)));
         PeerEndpoint peers = new PeerEndpoint(
                 agreement,
@@ -80,6 +79,7 @@ public final class ParentProcess extends ReplicaProcess {
                 Runtime.getRuntime().maxMemory(),
                 () -> agreement.getStatus().generation(),
                 System::nanoTime);
+        ParentInventory inventory = directory.readParentInventory();
         ParentServices services = new ParentServices(config, directory, transport, peers, decorator.wrapPeers(peers));
         Replay replay = new Replay(new ReplayContext(names, services, agreement, executors), peers);
 

@@ -35,11 +35,11 @@ import org.slf4j.MDC;
  */
 final class ParentWarmUp {
     /** Enough repairs for the optimizing compiler's thresholds. */
-    static final int NETWORK_COUNT = 6;
+    static final int NETWORK_COUNT = 8;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ParentWarmUp.class);
     /** No network begins after this time, since on a slow machine it would otherwise compete with the first storm. */
-    private static final Duration MAX_DURATION = Duration.ofSeconds(12);
+    private static final Duration MAX_DURATION = Duration.ofSeconds(25);
 
     private static final String REGION_ID = "region";
     private static final int FLOW_COUNT = 2_000;

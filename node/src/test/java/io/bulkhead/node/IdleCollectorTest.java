@@ -32,6 +32,11 @@ final class IdleCollectorTest {
         assertThat(collectionCount).isZero();
 
         isUrgent = false;
+        for (int count = 1; count < IdleCollector.MIN_CALM_POLL_COUNT; count++) {
+            collector.poll();
+        }
+        assertThat(collectionCount).isZero();
+
         collector.poll();
         assertThat(collectionCount).isOne();
     }

@@ -148,10 +148,11 @@ class IngressTest {
                 domain.dataPlane.confirmNextFlush();
             }
         }
-        assertThat(domain.getMetric("batches_total")).isEqualTo(batchCount);
+        // The first commits do not wait, and the others go every 50 ms.
+        assertThat(domain.getMetric("batches_total")).isEqualTo(batchCount + 1);
 
         domain.settle();
-        assertThat(domain.getMetric("batches_total")).isEqualTo(batchCount + 1);
+        assertThat(domain.getMetric("batches_total")).isEqualTo(batchCount + 3);
         assertThat(domain.dataPlane.ingresses).hasSize(380);
     }
 

@@ -197,7 +197,7 @@ public final class PathFailures {
      */
     private void removeBrokenPaths(boolean areRoutesReported) {
         flushSwitchovers();
-        pipeline.recordStormEvents(brokenPaths.size(), environment.getTimeNs());
+        pipeline.recordBrokenPaths(brokenPaths.size(), environment.getTimeNs());
         List<FlowPath> programmedPaths = new ArrayList<>(brokenPaths.size());
         for (FlowPath broken : brokenPaths) {
             IngressFlow flow = broken.flow;

@@ -154,15 +154,18 @@ public final class UpdatePipeline {
     }
 
     /**
-     * Notes broken paths or commands. While these are frequent, batches are {@link DomainSettings#maxBatchDelayNs} apart: more
-     * changes are sure to follow, and the switchovers and the storm's last flows need the CPU time that a batch takes.
+     * Notes commands. While these are frequent, batches are half of {@link DomainSettings#maxBatchDelayNs} apart: more changes are
+     * sure to follow, and the storm's last flows need the CPU time that a batch takes.
      */
     public void recordStormEvents(int eventCount, long nowNs) {
-        if (!isInStorm(nowNs)) {
-            waitingSinceNs = nowNs;
-        }
         long backlogNs = Math.max(0, stormEndNs - nowNs) + eventCount * settings.stormEventIntervalNs();
         stormEndNs = nowNs + Math.min(backlogNs, minStormBacklogNs + STORM_PAUSE_NS);
+    }
+
+    /** As {@link #recordStormEvents}, but the first batch waits too, so that the switchovers of all domains precede it. */
+    public void recordBrokenPaths(int pathCount, long nowNs) {
+        waitingSinceNs = isInStorm(nowNs) ? waitingSinceNs : nowNs;
+        recordStormEvents(pathCount, nowNs);
     }
 
     private boolean isInStorm(long nowNs) {
@@ -250,7 +253,7 @@ public final class UpdatePipeline {
 
     private boolean hasToken(long nowNs) {
         return batchLimit.hasToken(nowNs)
-                && (!isInStorm(nowNs) || nowNs - waitingSinceNs >= settings.maxBatchDelayNs());
+                && (!isInStorm(nowNs) || nowNs - waitingSinceNs >= settings.maxBatchDelayNs() / 2);
     }
 
     private void takeToken(long nowNs) {

@@ -17,8 +17,8 @@ import java.util.Objects;
 
 /** Step 4 of an update, and every other command to a flow's ingress. Each is logged before it is sent. */
 final class Committer {
-    /** About the time that a busy ingress needs to adopt a commit. */
-    private static final long REPAIR_TAIL_NS = 150 * Timing.MS;
+    /** About the time that a busy ingress needs to adopt a commit, and the longest pause between those of a storm. */
+    private static final long REPAIR_TAIL_NS = 500 * Timing.MS;
 
     private final EngineContext context;
     private long repairingUntilNs = Long.MIN_VALUE;
