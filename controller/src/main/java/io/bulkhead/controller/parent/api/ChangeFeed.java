@@ -19,6 +19,7 @@ import java.util.Set;
 /** The durable changes of flows in sequence order, compacted to each flow's latest, and the gateways that follow it. */
 public final class ChangeFeed {
     private static final int MAX_RECORDS_PER_MESSAGE = 2_000;
+    private static final int MAX_MESSAGES_PER_STEP = 16;
     private static final int MIN_COMPACTION_SIZE = 10_000;
 
     private static final class Cursor {
@@ -66,24 +67,30 @@ public final class ChangeFeed {
         cursors.remove(connection);
     }
 
-    /** Sends each subscriber one message, and returns whether one of them could take more. */
+    /**
+     * Sends each subscriber what its connection takes, and returns whether one of them could take more. A busy parent makes few
+     * steps, and every read waits for the gateway's copy, so one message for each step would not suffice.
+     */
     public boolean sendChanges() {
         boolean hasMore = false;
         for (Map.Entry<Connection<LeaderMessage>, Cursor> entry : cursors.entrySet()) {
+            Connection<LeaderMessage> connection = entry.getKey();
             Cursor cursor = entry.getValue();
-            if ((cursor.needsReset || cursor.sequence < sequence || cursor.purgedSequence < purgedSequence)
-                    && entry.getKey().isWritable()) {
-                entry.getKey()
-                        .send(LeaderMessage.newBuilder()
-                                .setFeed(advanceCursor(cursor))
-                                .build());
-                hasMore |= cursor.sequence < sequence;
+            for (int count = 0; count < MAX_MESSAGES_PER_STEP && isBehind(cursor) && connection.isWritable(); count++) {
+                connection.send(LeaderMessage.newBuilder()
+                        .setFeed(advanceCursor(cursor))
+                        .build());
             }
+            hasMore |= isBehind(cursor) && connection.isWritable();
         }
         if (records.size() >= compactionSize) {
             compact();
         }
         return hasMore;
+    }
+
+    private boolean isBehind(Cursor cursor) {
+        return cursor.needsReset || cursor.sequence < sequence || cursor.purgedSequence < purgedSequence;
     }
 
     private FlowFeed advanceCursor(Cursor cursor) {

@@ -17,16 +17,17 @@ import org.junit.jupiter.api.Test;
 class ChangeFeedTest {
     private static final class Subscriber implements Connection<LeaderMessage> {
         final List<FlowFeed> feeds = new ArrayList<>();
-        boolean isWritable = true;
+        int remainingMessageCount = Integer.MAX_VALUE;
 
         @Override
         public void send(LeaderMessage message) {
             feeds.add(message.getFeed());
+            remainingMessageCount--;
         }
 
         @Override
         public boolean isWritable() {
-            return isWritable;
+            return remainingMessageCount > 0;
         }
 
         @Override
@@ -107,10 +108,12 @@ class ChangeFeedTest {
         feed.append(createRecords(2, 5_000), 0);
         feed.append(List.of(createRecord("purged", 5_001, FlowState.DELETED)), 5_001);
         feed.subscribe(subscriber, 0);
-        feed.sendChanges();
+        sendOneMessage();
 
         feed.append(createRecords(5_002, 40_000), 5_001);
-        while (feed.sendChanges()) {}
+        for (int count = 0; count < 25; count++) {
+            sendOneMessage();
+        }
 
         assertThat(subscriber.getSequences().stream()
                         .filter(sequence -> sequence == 1 || sequence == 5_001)
@@ -123,14 +126,30 @@ class ChangeFeedTest {
         feed.append(createRecords(1, 9_000), 0);
         feed.append(List.of(createRecord("earlier", 9_001, FlowState.DELETED)), 0);
         feed.subscribe(subscriber, 0);
-        feed.sendChanges();
+        sendOneMessage();
 
         feed.append(List.of(createRecord("flow-1", 9_002, FlowState.DELETED)), 9_001);
-        feed.sendChanges();
+        sendOneMessage();
         feed.append(List.of(), 9_002);
-        feed.sendChanges();
+        sendOneMessage();
 
         assertThat(subscriber.feeds).map(FlowFeed::getReset).containsExactly(true, false, true);
+    }
+
+    @Test
+    void oneStepFillsTheWindowOfASubscriberThatIsFarBehind() {
+        feed.append(createRecords(1, 30_000), 0);
+        feed.subscribe(subscriber, 1);
+        subscriber.remainingMessageCount = 8;
+
+        assertThat(feed.sendChanges()).isFalse();
+
+        assertThat(subscriber.getSequences()).hasSize(16_000);
+    }
+
+    private void sendOneMessage() {
+        subscriber.remainingMessageCount = 1;
+        feed.sendChanges();
     }
 
     private static List<FlowRecord> createRecords(long firstSequence, long lastSequence) {
@@ -142,7 +161,7 @@ class ChangeFeedTest {
     @Test
     void slowSubscriberGetsOnlyTheLatestRecordOfEachFlow() {
         feed.subscribe(subscriber, 0);
-        subscriber.isWritable = false;
+        subscriber.remainingMessageCount = 0;
         feed.append(
                 LongStream.rangeClosed(1, 50_000)
                         .mapToObj(sequence -> createRecord("flow-" + sequence % 2, sequence, FlowState.PENDING))
@@ -150,7 +169,7 @@ class ChangeFeedTest {
                 0);
         feed.sendChanges();
         assertThat(subscriber.feeds).isEmpty();
-        subscriber.isWritable = true;
+        subscriber.remainingMessageCount = Integer.MAX_VALUE;
         feed.sendChanges();
         assertThat(subscriber.getSequences()).containsExactly(49_999L, 50_000L);
     }
