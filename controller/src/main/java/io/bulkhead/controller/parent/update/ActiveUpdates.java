@@ -60,7 +60,7 @@ final class ActiveUpdates {
         demand.update = update;
         FlowTask.of(flow).update = update;
         updates.add(update);
-        if (update.hasPenalties()) {
+        if (update.hasHistory()) {
             penalizedUpdates.add(update);
         }
         activeCount++;

@@ -103,10 +103,11 @@ public final class FailureReports {
         for (int directedLink = 2 * link; directedLink < 2 * link + 2; directedLink++) {
             List<Route> linkRoutes = routes.copyRoutesOnLink(directedLink);
             limit.chargeTokens(linkRoutes.size(), nowNs);
-            for (Route route : linkRoutes) {
-                int index = route.findLinkIndex(directedLink);
+            int scannedLink = directedLink;
+            Prefetcher.forEachRoute(linkRoutes, route -> {
+                int index = route.findLinkIndex(scannedLink);
                 applyReport(child, route, index, index + 1, isCurrent, cause, nowNs);
-            }
+            });
         }
         return true;
     }

@@ -1,7 +1,9 @@
 package io.bulkhead.controller.parent.update;
 
+import com.google.common.collect.Lists;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.Route;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,6 +35,24 @@ final class Prefetcher {
             for (int index = 0; index < count; index++) {
                 action.accept(items.get(start + index));
             }
+        }
+    }
+
+    /** As {@link #forEach}, for routes. Most have one path, and it loads only the flow of the first. */
+    static void forEachRoute(List<Route> routes, Consumer<Route> action) {
+        Prefetcher prefetcher = new Prefetcher();
+        for (List<Route> partition : Lists.partition(routes, PARTITION_SIZE)) {
+            for (Route route : partition) {
+                prefetcher.checksum += route.paths.size() + route.links.length + route.record.getLabel();
+            }
+            int count = 0;
+            for (Route route : partition) {
+                if (!route.paths.isEmpty()) {
+                    prefetcher.flows[count++] = route.paths.get(0).flow;
+                }
+            }
+            prefetcher.loadFlows(count);
+            partition.forEach(action);
         }
     }
 

@@ -128,6 +128,8 @@ final class Update {
     /** By domain: what its finished rounds have cost, in the unit of {@link FailureHistory}. */
     private final Int2IntMap penalties = new Int2IntArrayMap();
 
+    private int maxPenalty;
+
     Update(EngineContext context, FlowDemand demand, long nowNs) {
         this.demand = demand;
         flow = demand.flow;
@@ -145,12 +147,17 @@ final class Update {
     void addPenalty(int domain, int penalty) {
         if (penalty > 0) {
             penalties.put(domain, getPenalty(domain) + penalty);
+            maxPenalty = Math.max(maxPenalty, getPenalty(domain));
         }
     }
 
-    /** Returns whether a domain has been charged in this update, or in an earlier one of the flow. */
-    boolean hasPenalties() {
-        return task.history != null || !penalties.isEmpty();
+    /** Returns whether a domain has been charged in an earlier update of the flow. */
+    boolean hasHistory() {
+        return task.history != null;
+    }
+
+    int getMaxPenalty() {
+        return maxPenalty;
     }
 
     int getPenalty(int domain) {

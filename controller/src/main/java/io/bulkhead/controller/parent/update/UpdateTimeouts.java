@@ -49,10 +49,17 @@ final class UpdateTimeouts {
         long deadlineNs = context.settings.deadlineNs();
         boolean hasActivationDelay =
                 children.getAll().stream().anyMatch(child -> child.getActivationDelayNs(nowNs - 2 * deadlineNs) > 0);
-        long maxRoundStartNs = hasActivationDelay ? nowNs : nowNs - deadlineNs * 3 / 4;
         return updates.findOldOrPenalizedUpdates(
                 hasActivationDelay ? nowNs : context.parent.deadlines().findStartNs(deadlineNs / 2),
-                update -> update.hasPenalties() || update.getRoundStartNs() <= maxRoundStartNs);
+                update -> hasActivationDelay || mayBeLate(update));
+    }
+
+    /** A quick test for the thousands that are only queued, or wait for their grants. No timeout is shorter than a region's. */
+    private boolean mayBeLate(Update update) {
+        boolean isWaiting =
+                update.getPhase() == Update.Phase.VERIFYING || update.findOutstandingDomain(domain -> true) >= 0;
+        int waitPenalty = isWaiting ? updates.convertToPenalty(getRoundWaitNs(update)) : 0;
+        return update.hasHistory() || update.getMaxPenalty() + waitPenalty >= Alternatives.LATE_REGION_PENALTY;
     }
 
     /** Ends the updates that have waited too long for a domain, or seeks alternatives to them. */
