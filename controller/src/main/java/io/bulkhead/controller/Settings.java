@@ -31,7 +31,7 @@ public record Settings(
     private static final long MS = 1_000_000;
 
     public static final Settings DEFAULTS =
-            new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 2_000, 8_192, 3, 50, 1_024);
+            new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 2_000, 4_096, 3, 50, 1_024);
 
     public Settings withPlans(int entriesPerFlow, int minFlowCount) {
         return withPlans(entriesPerFlow, minFlowCount, maxWithheldEntryCount);
