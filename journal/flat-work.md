@@ -52,11 +52,11 @@ RESULTS
 
 ## The parent's backlog
 
-**A sudden backlog counted against the children.** Their clock slowed with the median lag, which is known only as far as it has grown. So a backlog of 6 s counted as 0.87 s, more than the
-timeout of a probe. In the simulator it failed 12 healthy routes, and one of 10 s made an honest domain unavailable and refused flows as `no_path`. The existing test raised its backlog gradually.
+**A sudden backlog counted against the children.** Their clock slowed with the median lag, which is known only as far as it has grown. So a backlog of 6 s counted as about 0.86 s, more than the
+timeout of a probe. In the simulator, 15 such backlogs made honest domains a last resort 12 times, and those of 10 s had flows refused for lack of a path. The existing test raised its backlog gradually.
 Now the clock runs at its least rate while most children acknowledge nothing (`OverloadTest.suddenBacklogOfTheParentRefusesNoFlowAndBlamesNoChild`).
 
-Stopping it altogether was rejected: two liars of three children could then stop it for good. So a backlog of more than about 10 s still fails probes.
+Stopping it altogether was rejected: two liars of three children could then stop it for good. So a backlog of more than about 10 s can still fail probes; the test goes up to 9 s.
 
 **Listings failed** because each read waits until the gateway's copy is current, and the feed sent 2,000 records in a step. With steps of 0.5 s, 40,000 changes took the 10 s of the gateway's timeout.
 A step now fills the connection's window. This cause is from reading the code, and no full-size run has confirmed the fix. A read still needs one answer of the parent, for the revoked tokens.
@@ -78,7 +78,7 @@ a region's process runs a real region. That replaced `RoutingWarmUp` and `WarmUp
 
 ## Not built
 
-1. **Columns.** A flow is still about 40 objects, and a negotiation allocates 16 KB. Prefetching gains at most a third of a pass, so 5 µs need flat state, or flows in shards that helpers own.
-2. **Searches outside the step,** as in 021ed14. The thread now spends a quarter of its time in joins.
+1. **Columns.** A flow is still dozens of objects, and a negotiation allocates 16 KB. Prefetching gains at most a third of a pass, so 5 µs need flat state, or flows in shards that helpers own.
+2. **Searches outside the step,** as in 021ed14. The thread now spends a sixth to a quarter of its time in joins.
 3. **Outputs in the middle of a step.** A commit waits for the searches of two steps before it leaves the parent.
 4. **Templates as bytes.** Each request's shape is encoded twice, and a map field in `LegRequest` costs every request several objects. Together they are about 0.25 s of each parent's CPU time.
