@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.GatewayMessage;
@@ -19,7 +20,6 @@ import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Operator;
 import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.Fabric;
-import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +34,7 @@ class RetryBacklogTest {
 
     private final Scheduler scheduler = new Scheduler(1, null);
     private Fabric fabric;
+    private Cluster cluster;
     private Operator operator;
     private String standbyLink;
     private String narrowEntryLink;
@@ -49,7 +50,8 @@ class RetryBacklogTest {
         builder.addLink(destination.get(0), destination.get(1), 100, FLOW_KBPS / 2, List.of());
         // The checkers of a Simulation would take minutes for this many flows on one switch.
         fabric = new Fabric(scheduler, builder.build().withPlanBudget(0));
-        operator = new Cluster(scheduler, fabric, Map.of(), DomainWrapper.NONE, ParentMode.MODEL).getOperator();
+        cluster = new Cluster(scheduler, fabric, Map.of(), DomainWrapper.NONE, ParentMode.MODEL);
+        operator = cluster.getOperator();
         scheduler.runFor(5 * SECOND_NS);
         IntStream.rangeClosed(1, FLOW_COUNT)
                 .mapToObj(port -> createFlow(port, FLOW_KBPS).toBuilder()
@@ -60,7 +62,7 @@ class RetryBacklogTest {
         scheduler.runFor(2 * SECOND_NS);
     }
 
-    /** Rounds take as long as on a saturated parent. Without the backlog the flow is in time. */
+    /** Rounds take as long as on a saturated parent. The flow needs ten messages in turn, so one more round would make it late. */
     @Test
     void flowThatFitsIsInstalledWithinTwoSeconds() {
         setEntryDrained(true);
@@ -70,16 +72,7 @@ class RetryBacklogTest {
         cutStandbyLink();
         operator.putFlow(narrow);
         scheduler.runFor(2 * SECOND_NS);
-        Conditions fast = Conditions.FAST;
-        scheduler.setConditions(new Conditions(
-                200 * MILLISECOND_NS,
-                200 * MILLISECOND_NS,
-                fast.maxCommitNs(),
-                fast.maxWorkerDelayNs(),
-                0,
-                0,
-                fast.settings(),
-                fast.domainSettings()));
+        cluster.getGroup(Network.PARENT_GROUP).setMessageDelay(180 * MILLISECOND_NS);
 
         setEntryDrained(false);
 
