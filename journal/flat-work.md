@@ -43,12 +43,24 @@ The parent's thread, *shared*, in ms for 39,000 flows, before these changes:
 | Flows are prefetched in partitions of 32 | *Simulated:* reconciliation 84 ms to 56 and 71 in two runs. No gain shown for hops and commits. Failed routes were not measured. |
 | Sweeps and audits yield for one deadline | *Shared*, with an earlier limit of 1.5 s: checks and counters took 70 ms of the first 2.5 s. They had taken 185 ms of 4 s. |
 | A niceness of -15 for the controller's thread | *Shared:* its wait for a core fell from 22% to 6%. It then ran more of the helpers' searches (330 to 470 ms), so they now have that niceness too. |
-| 8,192 starts in a step, instead of 4,096 | *Shared:* `started` p99 1.7 s to 0.7 s, and no gain at the end. The simulator with CPU time showed none for 16,384 either. |
+| 8,192 starts in a step, instead of 4,096 | *Shared:* `started` p99 1.7 s to 0.7 s, and no gain at the end. The simulator with CPU time showed none for 16,384 either. Reverted, since longer steps make every round longer. |
 | No forced collection within 4 s of a failure | The idle collector had resumed after 0.75 or 1 s. *Shared:* 26 domain replicas paused for up to 129 ms between 1.2 and 1.6 s after the cut. |
 | Domains submit a storm's first batch at once, and the others 50 ms apart | Not measured. Each large batch of commands had waited 50 ms for more, although the parent's steps are further apart. |
 | Repair records wait for a pause of 500 ms in the commits, not 150 | Not measured |
 
-RESULTS
+## Results
+
+*Quiet* single runs, in ms. All passed the independent checker. The allocator's grants and refusals changed in between, so no row isolates this work.
+
+| Build | p50; p99 | p99 of started; reserved; verified |
+| --- | --- | --- |
+| 021ed14, from the study | 1,170 to 1,300; 1,470 | 530; 1,104; 1,350 |
+| The requests, the timeouts, prefetching and yielding | 2,304; 3,897 | 1,241; 2,488; 3,288 |
+| Also the niceness, the collections, the pacing and 8,192 starts, on a slightly busy host | 3,300; 4,591 | 1,106; 3,032; 4,486 |
+
+**So no gain at p99 is shown.** In the last run the parent made no collection, and its thread waited 4% of the time for a core. But it executed each batch up to 420 ms late, because a step is forced every 60 ms
+while one takes longer. So each round took 0.5 s, the urgent flows stayed unresolved, and most grants waited for their whole deadline: 16,500 commits reached the domains between 2.8 and 3.2 s.
+The switches of some domains then took up to 0.8 s for one barrier.
 
 ## The parent's backlog
 
@@ -80,5 +92,5 @@ a region's process runs a real region. That replaced `RoutingWarmUp` and `WarmUp
 
 1. **Columns.** A flow is still dozens of objects, and a negotiation allocates 16 KB. Prefetching gains at most a third of a pass, so 5 µs need flat state, or flows in shards that helpers own.
 2. **Searches outside the step,** as in 021ed14. The thread now spends a sixth to a quarter of its time in joins.
-3. **Outputs in the middle of a step.** A commit waits for the searches of two steps before it leaves the parent.
+3. **Short steps, and outputs in the middle of one.** A commit waits for the searches of two steps before it leaves the parent.
 4. **Templates as bytes.** Each request's shape is encoded twice, and a map field in `LegRequest` costs every request several objects. Together they are about 0.25 s of each parent's CPU time.
