@@ -47,6 +47,9 @@ public record FlowLifeCycle(String url, String token, SSLContext sslContext, Run
         }
         observations.add(flows.getFlowHistory("f1").getEntries().size() + " changes");
         observations.add(new NetworkApi(client).getTopology().getBoundaryLinks().size() + " links");
+
+        flows.putFlow("esp", spec.protocol(FlowSpec.ProtocolEnum._50).port(null), null, null, null);
+        observations.add("protocol " + flows.getFlow("esp", null, null).getSpec().getProtocol());
         return observations;
     }
 }

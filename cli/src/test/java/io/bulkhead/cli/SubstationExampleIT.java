@@ -32,7 +32,7 @@ class SubstationExampleIT {
     private static final String SCADA = "control-lan@10.9.1.10";
     private static final String ENGINEERING = "control-lan@10.9.1.30";
     private static final String PMU = "north-lan@10.1.1.20";
-    private static final List<String> PDCS = List.of("control-lan@10.9.1.20");
+    private static final List<String> PDCS = List.of("control-lan@10.9.1.20", "south-lan@10.2.1.20");
     private static final List<String> RTUS = List.of("north-lan@10.1.1.10", "south-lan@10.2.1.10");
 
     /** VLAN 10 with priority 4, APPID 1, and a PDU with one Boolean. */

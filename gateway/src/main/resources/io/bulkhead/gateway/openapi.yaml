@@ -660,7 +660,7 @@ components:
   responses:
     Problem:
       description: >-
-        400 invalid, 401 no valid token, 403 role too low, 404 unknown, 409 duplicate, flow limit or wrong state, 412 other revision,
+        400 invalid, 401 no valid token, 403 role too low, 404 unknown, 409 overlapping match, flow limit or wrong state, 412 other revision,
         413 too large, 422 reused idempotency key, 429 overloaded, 503 no leader. Retry 429 and 503.
       headers:
         Retry-After: {schema: {type: integer}, description: "Seconds, on 429 and 503."}
@@ -700,9 +700,19 @@ components:
           description: The receivers of a flow with `ethernet` or `group_ip`, in place of `destination`. Each has its own paths, state and health.
         protocol:
           description: Required without `ethernet`. A number takes all packets of that IP protocol, so 6 takes every TCP port.
-          oneOf:
-            - {type: string, enum: [udp, tcp, icmp, any]}
-            - {type: integer, minimum: 0, maximum: 255}
+          # With `oneOf`, generated clients would have a wrapper class in place of an enum.
+          enum: [
+            udp, tcp, icmp, any, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26,
+            27, 28, 29, 30, 31, 32, 33, 34, 35, 36, 37, 38, 39, 40, 41, 42, 43, 44, 45, 46, 47, 48, 49, 50, 51, 52, 53, 54, 55,
+            56, 57, 58, 59, 60, 61, 62, 63, 64, 65, 66, 67, 68, 69, 70, 71, 72, 73, 74, 75, 76, 77, 78, 79, 80, 81, 82, 83, 84,
+            85, 86, 87, 88, 89, 90, 91, 92, 93, 94, 95, 96, 97, 98, 99, 100, 101, 102, 103, 104, 105, 106, 107, 108, 109, 110,
+            111, 112, 113, 114, 115, 116, 117, 118, 119, 120, 121, 122, 123, 124, 125, 126, 127, 128, 129, 130, 131, 132, 133,
+            134, 135, 136, 137, 138, 139, 140, 141, 142, 143, 144, 145, 146, 147, 148, 149, 150, 151, 152, 153, 154, 155, 156,
+            157, 158, 159, 160, 161, 162, 163, 164, 165, 166, 167, 168, 169, 170, 171, 172, 173, 174, 175, 176, 177, 178, 179,
+            180, 181, 182, 183, 184, 185, 186, 187, 188, 189, 190, 191, 192, 193, 194, 195, 196, 197, 198, 199, 200, 201, 202,
+            203, 204, 205, 206, 207, 208, 209, 210, 211, 212, 213, 214, 215, 216, 217, 218, 219, 220, 221, 222, 223, 224, 225,
+            226, 227, 228, 229, 230, 231, 232, 233, 234, 235, 236, 237, 238, 239, 240, 241, 242, 243, 244, 245, 246, 247, 248,
+            249, 250, 251, 252, 253, 254, 255]
         port: {type: integer, minimum: 1, maximum: 65535, description: "The destination port. Required with `udp` and `tcp`, and otherwise absent."}
         source_prefix: {type: string, example: 10.1.1.0/25, description: "An address or a prefix within the source. The default is all of it."}
         destination_prefix: {type: string, example: 10.9.1.11, description: Likewise within the destination.}

@@ -39,7 +39,12 @@ class GeneratedClientIT extends GatewayTestBase {
                     .newInstance(cluster.getUrl(0), TestCluster.ADMIN_TOKEN, cluster.createSslContext(), installFlow);
             assertThat(program.call())
                     .isEqualTo(List.of(
-                            "installed over [west, east]", "pending with 512", "status 404", "4 changes", "3 links"));
+                            "installed over [west, east]",
+                            "pending with 512",
+                            "status 404",
+                            "4 changes",
+                            "3 links",
+                            "protocol 50"));
         }
     }
 

@@ -123,12 +123,7 @@ public interface DataPlane {
             List<HopRule> hops,
             List<IngressRule> ingresses,
             List<StreamRule> streams,
-            IntSet blockedPorts) {
-        public SwitchRules(
-                List<SegmentRule> segments, List<HopRule> hops, List<IngressRule> ingresses, IntSet blockedPorts) {
-            this(segments, hops, ingresses, List.of(), blockedPorts);
-        }
-    }
+            IntSet blockedPorts) {}
 
     record SegmentRule(int label, int nextLabel, int outPort) {}
 

@@ -47,6 +47,7 @@ class RuleDecodingTest {
                         List.of(new SegmentRule(20, 21, PORT)),
                         List.of(new HopRule(FIRST_BOUNDARY, 500, QueueClasses.BULK, 1_600, START)),
                         List.of(new IngressRule(MATCH, QueueClasses.EXPEDITED, 2_559, entries)),
+                        List.of(),
                         IntSet.of(PORT)));
     }
 
@@ -87,7 +88,7 @@ class RuleDecodingTest {
         entries.forEach(entry -> ByteBuffer.wrap(entry).putShort(entry.length - 16, (short) 0xffff));
 
         assertThat(tables.decodeRules(entries, List.of()))
-                .isEqualTo(new SwitchRules(List.of(), List.of(), List.of(), IntSet.of()));
+                .isEqualTo(new SwitchRules(List.of(), List.of(), List.of(), List.of(), IntSet.of()));
     }
 
     private static SwitchRules decodeRules(Consumer<DesiredTables> writer) {
