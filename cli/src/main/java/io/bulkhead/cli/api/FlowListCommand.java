@@ -29,7 +29,7 @@ final class FlowListCommand extends ApiCommand {
                 .addColumn("HEALTH", FlowText::formatHealth)
                 .addColumn(
                         "ACTIVE PATH",
-                        flow -> flow.forwarding()
+                        flow -> flow.forwarding() && flow.receivers().isEmpty()
                                 ? FlowText.formatPath(flow.paths().get(0))
                                 : "");
         printResult(Map.of("flows", flows), () -> table.print(getOutput(), flows));
