@@ -69,10 +69,7 @@ Now a cancelled update charges the domain that it waits for, and that limit depe
 
 ## Open
 
-1. **Large shortages.** The parent's searches are the limit: in the real carrier cut, its helper threads took 7 cores, and the domains were idle. Simulated, 84 refused flows fitted
-   8 s after that cut, while the retries were still catching up. An earlier simulated run ended with 2,500 that the throwaway check could place and a fresh negotiation could not.
-   That is untraced; at a quarter of the size, the domains' ledgers equal their tables. The order fails there too: 8,000 refused standbys would have fitted without
-   those of lower priorities, and so would 100 disconnected flows of priorities 1 to 3. Item 3 and the deadline are the likely causes.
+1. **Large shortages:** see [their own entry](shortages.md).
 2. **The tail of a cut:** see [the order of rank](order-of-rank.md#open).
 3. **Ranks of standbys, and who revokes:** [the order of rank](order-of-rank.md) replaces the first two decisions above.
 4. **A deadline still cancels.** An alternative in parallel needs two holds for one flow key. `RerouteBoundTest.flowIsReroutedBesideFourFlappingDomains` and
