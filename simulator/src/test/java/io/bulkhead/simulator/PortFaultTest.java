@@ -8,6 +8,7 @@ import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Protection;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
@@ -259,6 +260,29 @@ class PortFaultTest {
 
         assertHealth(fixture, flow, Level.DEGRADED, Cause.PORT_TOO_SLOW);
         assertThat(listAlarmKinds(fixture)).containsExactly("access_port_speed_too_low");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bothCopiesCountAtTheDestinationPort(boolean hasRegions) {
+        ChainFixture fixture = createFixture(hasRegions, TWO_PATHS);
+        FlowSpec flow = fixture.putFlow(
+                fixture.createFlow("a", "e")
+                        .setSource(NetworkBuilder.getEndpointId("a", 1))
+                        .setDestination(NetworkBuilder.getEndpointId("e", 0))
+                        .setBandwidthKbps(6_000)
+                        .addDiversity(Diversity.LINK),
+                1_000);
+        getAccessPort(fixture, flow.getSource()).setSpeedKbps(10_000);
+        getAccessPort(fixture, flow.getDestination()).setSpeedKbps(10_000);
+        fixture.runForMs(33_000);
+        assertHealth(fixture, flow, Level.OK, Cause.NONE);
+
+        fixture.putFlow(flow.toBuilder().setProtection(Protection.ONE_PLUS_ONE), 8_000);
+        assertHealth(fixture, flow, Level.DEGRADED, Cause.PORT_TOO_SLOW);
+
+        fixture.putFlow(flow.toBuilder(), 8_000);
+        assertHealth(fixture, flow, Level.OK, Cause.NONE);
     }
 
     @ParameterizedTest

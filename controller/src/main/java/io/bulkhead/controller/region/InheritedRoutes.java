@@ -76,6 +76,7 @@ final class InheritedRoutes implements RouteTable.Listener {
                 context.environment().getTimeNs());
         setFlowLimits(route, stored.getFlowRateKbps(), stored.getFlowBurstKbit());
         route.setLegLatencyUs(stored.getLegLatencyUs());
+        route.setDuplicatedKbps(stored.getDuplicatedKbps());
         if (stored.getIsAdopted()) {
             route.setUnnamed(context.counters().isRecovering());
             entries.put(
@@ -122,6 +123,7 @@ final class InheritedRoutes implements RouteTable.Listener {
                         route,
                         hops.get(start).getFlowRateKbps(),
                         hops.get(start).getFlowBurstKbit());
+                route.setDuplicatedKbps(hops.get(end - 1).getDuplicatedKbps());
                 currentLabels.add(route.label);
                 logRoute(route);
                 changedRoutes.add(route);
@@ -201,6 +203,7 @@ final class InheritedRoutes implements RouteTable.Listener {
                                 .setFlowBurstKbit(route.getFlowLimits().burstKbit())
                                 .setRateKbps(route.getRateKbps())
                                 .setLegLatencyUs(route.getLegLatencyUs())
+                                .setDuplicatedKbps(route.getDuplicatedKbps())
                                 .setIsAdopted(Objects.requireNonNull(entries.get(route.label))
                                         .isAdopted())
                                 .build());

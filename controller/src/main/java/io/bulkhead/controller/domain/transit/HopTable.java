@@ -75,6 +75,10 @@ public final class HopTable {
             entryPort = hop.getEntryPort();
         }
 
+        public long getDuplicatedKbps() {
+            return hop.getDuplicatedKbps();
+        }
+
         public long getReservedKbps() {
             return hop.getIsDormant() ? 0 : QueueModel.getReservedKbps(hop.getRateKbps(), getFlowLimits(hop));
         }

@@ -40,11 +40,13 @@ final class PortReservations {
         for (HopTable.InstalledHop hop : hops.getHops()) {
             boundaryPorts.get(hop.entryPort).inbound.reservedKbps += hop.getReservedKbps();
             if (!hop.getLeg().hasExitPort()) {
-                accessPorts.get(hop.getEndpoint()).outbound.reservedKbps += hop.getReservedKbps();
+                accessPorts.get(hop.getEndpoint()).outbound.reservedKbps +=
+                        hop.getReservedKbps() + Math.min(hop.getDuplicatedKbps(), hop.getReservedKbps());
                 widestHopsKbps.mergeLong(accessPorts.get(hop.getEndpoint()).number, hop.getReservedKbps(), Math::max);
             }
         }
-        // A flow's standby has a hop too, and only its source knows which. So this is a lower bound.
+        // A flow's standby has a hop too, and only its source knows which. So this is a lower bound, in which only
+        // the paths of one_plus_one flows count in full.
         for (PortCondition port : Set.copyOf(accessPorts.values())) {
             port.outbound.reservedKbps = Math.max(port.outbound.reservedKbps / 2, widestHopsKbps.get(port.number));
         }

@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.UnsignedInts;
 import io.bulkhead.allocation.RegionLeg;
+import io.bulkhead.model.Protection;
 import io.bulkhead.model.QueueModel;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.Measurement;
@@ -25,6 +26,9 @@ public final class Path {
     // Copies from the record, which spare a cache miss.
     public final long version;
     public final int bandwidthKbps;
+
+    /** Its flow was {@code one_plus_one} when it was created. */
+    final boolean isDuplicated;
 
     /** Null if the path stays inside its source domain. */
     public final @Nullable Route route;
@@ -61,6 +65,7 @@ public final class Path {
         this.record = record;
         version = record.getVersion();
         bandwidthKbps = record.getBandwidthKbps();
+        isDuplicated = flow.getSpec().getProtection() == Protection.ONE_PLUS_ONE;
         agreedFirstLegLatencyUs =
                 UnsignedInts.min(record.getFirstLegLatencyUs(), flow.getSpec().getMaxLatencyUs());
         this.route = route;

@@ -345,6 +345,7 @@ public final class PathEditor {
         Route extended = addInheritedRoute(record, nowNs);
         setInheritedRate(extended, rateKbps, isOverbooked);
         setInheritedFlowLimits(extended, route.flowLimits);
+        extended.duplicatedKbps = route.duplicatedKbps;
         restorers.forEach(Runnable::run);
         return extended;
     }

@@ -97,15 +97,20 @@ final class Reservations {
     /** Adds or subtracts what the path needs beyond its flow's other paths, and returns whether another route shares a link. */
     private boolean chargePath(Path path, Route route, int sign) {
         int routeKbps = path.bandwidthKbps;
+        int duplicatedKbps = path.isDuplicated ? path.bandwidthKbps : 0;
         boolean hasOtherRoute = false;
         for (Path other : path.direction.heldPaths) {
             if (other.route == route) {
                 routeKbps = Math.max(0, Math.min(routeKbps, path.bandwidthKbps - other.bandwidthKbps));
+                if (other.isDuplicated) {
+                    duplicatedKbps = Math.max(0, Math.min(duplicatedKbps, path.bandwidthKbps - other.bandwidthKbps));
+                }
             } else {
                 hasOtherRoute |= other.route != null;
             }
         }
         route.rateKbps += (long) sign * routeKbps;
+        route.duplicatedKbps += (long) sign * duplicatedKbps;
         MeterLimit limit = QueueModel.getFlowLimit(path.bandwidthKbps)
                 .subtract(QueueModel.getFlowLimit(path.bandwidthKbps - routeKbps));
         route.flowLimits = sign > 0 ? route.flowLimits.add(limit) : route.flowLimits.subtract(limit);

@@ -96,6 +96,9 @@ public final class Route {
     /** The sum of the limits of its flows' meters, or zero if they are unknown. */
     MeterLimit flowLimits = MeterLimit.ZERO;
 
+    /** See {@code Hop.duplicated_kbps}. */
+    long duplicatedKbps;
+
     /** See {@link Reservations}. */
     boolean isOverbooked;
 
@@ -249,7 +252,7 @@ public final class Route {
     }
 
     public void setDelivery(Hop.Builder lastHop) {
-        lastHop.setEndpoint(key.endpoint);
+        lastHop.setEndpoint(key.endpoint).setDuplicatedKbps(duplicatedKbps);
         if (record.hasStream()) {
             lastHop.setStream(key.stream);
         }
@@ -315,6 +318,15 @@ public final class Route {
         return issueProbe(nonce, nowNs).toBuilder()
                 .setQueueClass(key.queueClass)
                 .build();
+    }
+
+    public long getDuplicatedKbps() {
+        return duplicatedKbps;
+    }
+
+    /** Only for an inherited route. Accompanies a change of its rate. */
+    public void setDuplicatedKbps(long duplicatedKbps) {
+        this.duplicatedKbps = duplicatedKbps;
     }
 
     public MeterLimit getFlowLimits() {
