@@ -297,6 +297,25 @@ class PlanActivationTest {
     }
 
     @Test
+    void requestAfterAPlannedCutIsNotPartOfItsTimeline() {
+        PlanFixture fixture = new PlanFixture(1);
+        FlowSpec flow = fixture.addFlow(fixture.createFlow("a"));
+        fixture.waitUntilPlanned();
+        fixture.cutLinks("b-e");
+        fixture.waitUntilResolved();
+
+        fixture.simulation
+                .getOperator()
+                .putFlow(flow.toBuilder().setBandwidthKbps(2 * FLOW_KBPS).build());
+        fixture.waitUntilResolved();
+
+        assertThat(fixture.getParentMetric("reroute_phase_flows{phase=\"committed\"}"))
+                .isOne();
+        assertThat(fixture.getParentMetric("reroute_phase_flows{phase=\"started\"}"))
+                .isZero();
+    }
+
+    @Test
     void secondCutHasANewPlan() {
         PlanFixture fixture = new PlanFixture(1);
         FlowSpec flow = fixture.addFlow(fixture.createFlow("a"));

@@ -57,7 +57,8 @@ final class RerouteTimeline {
     void recordPhase(Flow flow, Phase phase, long nowNs) {
         int bit = 1 << phase.ordinal();
         if (number > 0 && FlowTask.of(flow).timelineNumber == number && (FlowTask.of(flow).passedPhases & bit) == 0) {
-            FlowTask.of(flow).passedPhases = FlowTask.of(flow).passedPhases | bit;
+            // A planned commit skips phases, which a later request of the flow must not fill in.
+            FlowTask.of(flow).passedPhases |= phase == Phase.COMMITTED ? -1 : bit;
             countsByMs[phase.ordinal()][(int) Math.max(0, Math.min(MAX_MS, (nowNs - startNs) / Timing.MS))]++;
             totalCounts[phase.ordinal()]++;
         }
