@@ -142,10 +142,18 @@ final class PacketEvidence {
     /** Removes and returns the transmissions of the copy that has followed {@code path}. */
     private List<Transmission> takeCopy(List<Transmission> transmissions, TablePath path, SentPacket packet) {
         List<Transmission> taken = new ArrayList<>();
+        int switchIndex = wiring.getSwitchOfEndpoint(packet.headers().source());
         for (String linkId : path.links()) {
-            if (!moveFirst(transmissions, candidate -> linkId.equals(getLinkId(candidate)), taken)) {
+            // Another receiver's copy may cross the link in the opposite direction.
+            int senderIndex = switchIndex;
+            if (!moveFirst(
+                    transmissions,
+                    candidate -> candidate.switchIndex() == senderIndex && linkId.equals(getLinkId(candidate)),
+                    taken)) {
                 return taken;
             }
+            LinkEntry entry = (LinkEntry) taken.get(taken.size() - 1);
+            switchIndex = wiring.getSwitchOfLinkEnd(Wiring.getOppositeEnd(entry.linkEnd()));
         }
         moveFirst(
                 transmissions,
