@@ -46,6 +46,19 @@ Single runs on 32 idle cores. Late counts are of a sample of 2,000 flows. **The 
 With the first five changes, the fiber cut without plans had a p99 of 3.5 s, and 1,085, 0 and 0 late flows. Of the 1,085, 1,070 were still pending.
 Simulated, it installs 118,077 flows, 99.9% of the flat solver's.
 
+## One path first
+
+The order gives every disconnected flow one path before any standby. After the lost carrier that costs installed flows, and leaves more refusals to retry. Simulated, 5 s after the cut:
+
+| A disconnected flow's pair | Installed | Flows without a path that fit nowhere | Late refusals |
+| --- | ---: | ---: | ---: |
+| has the standby's rank, and the flow takes one path after two losses (kept) | 108,071 | 165 | 2,066 |
+| has the flow's own rank | 110,418 | 324 | 421 |
+| gets that rank after one loss | 110,340 | 305 | 8 |
+| gets it once 512 flows have taken one path (after 4 s) | 109,833 | | |
+
+The other three let a standby take the capacity of a more urgent one, and the last did so for 1,081 pairs of the fiber cut too. None ran on real processes, and neither did the limit on expired refusals.
+
 ## Wrong guesses
 
 - **The ledgers leak.** An earlier check placed 2,500 flows that a fresh negotiation could not. It had counted each modified flow with its new bandwidth, although a refused
