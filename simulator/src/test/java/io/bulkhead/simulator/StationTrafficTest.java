@@ -3,6 +3,7 @@ package io.bulkhead.simulator;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
@@ -168,6 +169,24 @@ class StationTrafficTest {
         runForMs(10_000);
 
         assertHealthy(List.of(moved));
+    }
+
+    /** The parent places a member's path, and the domain then takes the flow over. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flowWithinOneSwitchLeavesItsGroupAndNeedsNoStandby(boolean hasRegions) {
+        start(hasRegions);
+        FlowSpec member = createFlow(RELAY, STATION)
+                .setPort(102)
+                .setDiversityGroup("pair")
+                .build();
+        putFlows(List.of(member));
+        watchedFlows.add(member);
+
+        putFlows(List.of(member.toBuilder()
+                .clearDiversityGroup()
+                .addDiversity(Diversity.NODE)
+                .build()));
     }
 
     @Test

@@ -253,7 +253,9 @@ public final class IngressUpdater {
 
     private static @Nullable FlowPath findEqualPath(IngressFlow flow, Leg leg, int bandwidthKbps) {
         for (FlowPath path : flow.paths) {
-            if (path.getLeg().equals(leg) && path.bandwidthKbps == bandwidthKbps) {
+            // Only a path that this domain has placed can tell the parent that it needs no standby.
+            boolean isReusable = path.isPlacedLocally() || !flow.isWithinOneSwitch();
+            if (isReusable && path.getLeg().equals(leg) && path.bandwidthKbps == bandwidthKbps) {
                 return path;
             }
         }
