@@ -66,3 +66,6 @@ another port. Only a vendor extension shows the first fragment's port. So a flow
 
 - The index took a reverse direction's request before its endpoints were swapped, so a real batch accepted what its dry run refused. `SubmitTest` found it.
 - The simulator had one endpoint on each switch. With two, 7 of 60 seeds found that a bidirectional 1+1 flow within one switch labelled its packets.
+- One more seed in 200 found that a flow within one switch, which left its diversity group and asked for diversity, was refused for good:
+  the domain kept the parent's path, and only a path of its own can say that it needs no standby.
+- `protocol` was first a `oneOf` in the OpenAPI description, which took the enum from generated clients. It now lists all 256 numbers.

@@ -24,7 +24,7 @@ public final class FieldErrors {
         return errors.isEmpty();
     }
 
-    boolean hasError(String field) {
+    public boolean hasError(String field) {
         return errors.stream().anyMatch(error -> error.getField().equals(field));
     }
 

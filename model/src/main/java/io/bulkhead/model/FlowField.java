@@ -137,8 +137,8 @@ record FlowField(FieldDescriptor descriptor, @Nullable FieldDescriptor member) {
     /** Returns the JSON types that a value may have: "integer", "boolean" or "string". */
     List<String> listJsonTypes() {
         return switch (getName()) {
-            case "protocol", "ethernet.ether_type" -> List.of("string", "integer");
-            case "group_ip" -> List.of("string");
+            case "protocol" -> List.of("string", "integer");
+            case "group_ip", "ethernet.ether_type" -> List.of("string");
             default ->
                 switch (getLeaf().getJavaType()) {
                     case INT -> List.of("integer");

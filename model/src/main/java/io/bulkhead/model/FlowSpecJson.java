@@ -9,7 +9,6 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.Module;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
-import io.bulkhead.model.match.PacketMatches;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -150,8 +149,7 @@ public final class FlowSpecJson {
             throw new InvalidFieldException(
                     field.getName(), formatNode(value), "must be a JSON " + String.join(" or ", field.listJsonTypes()));
         }
-        boolean isDecimalEtherType = value.isInt() && field.getName().equals("ethernet.ether_type");
-        field.addValue(builder, isDecimalEtherType ? PacketMatches.formatEtherType(value.intValue()) : value.asText());
+        field.addValue(builder, value.asText());
     }
 
     private static String formatNode(JsonNode value) {

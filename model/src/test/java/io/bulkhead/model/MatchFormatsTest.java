@@ -69,7 +69,7 @@ class MatchFormatsTest {
             'protocol': 1                    ! 'protocol': 'ICMP'
             'protocol': '17', 'port': 5      ! 'protocol': 'udp', 'port': 5
             'protocol': 'any', 'source_prefix': '10.1.1.7/32' ! 'protocol': 'any', 'source_prefix': '10.1.1.7'
-            'ethernet': {'destination_mac': '01-0C-CD-01-00-01', 'ether_type': 35000} ! 'ethernet': {'destination_mac': '01:0c:cd:01:00:01', 'ether_type': '0x88B8'}
+            'ethernet': {'destination_mac': '01-0C-CD-01-00-01', 'ether_type': '0x88b8'} ! 'ethernet': {'destination_mac': '01:0c:cd:01:00:01', 'ether_type': '0x88B8'}
             """)
     void spellingsOfOneMatchAreEqual(String first, String second) throws IOException {
         assertThat(parseSpec("f", first)).isEqualTo(parseSpec("f", second));
@@ -88,6 +88,7 @@ class MatchFormatsTest {
             'protocol': 'any', 'group_ip': '10.1.1.1'            ! group_ip '10.1.1.1': must be a multicast address
             'protocol': 'tcp', 'port': 1, 'group_ip': '239.1.1.1' ! protocol 'tcp': cannot be TCP with group_ip
             'protocol': 'any', 'group_ip': '239.1.1.1', 'bidirectional': true ! bidirectional 'true': must be false
+            'ethernet': {'destination_mac': '01:0c:cd:01:00:01', 'ether_type': 8892} ! ethernet.ether_type '8892': must be a JSON string
             'ethernet': 'goose'                                  ! ethernet 'goose': must be a JSON object
             'ethernet': {}                                       ! ethernet.destination_mac: is required; ethernet.ether_type: is required
             GOOSE}, 'protocol': 'udp'                            ! protocol: must be absent with ethernet
@@ -101,6 +102,14 @@ class MatchFormatsTest {
             """)
     void errorNamesTheField(String fields, String message) {
         assertThatThrownBy(() -> parseSpec("f", fields.replace("GOOSE", GOOSE))).hasMessageStartingWith(message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'protocol': 'icpm'", "'priority': 1"})
+    void invalidOrMissingProtocolCausesNoErrorOfThePort(String fields) {
+        assertThatThrownBy(() -> parseSpec("f", fields))
+                .hasMessageStartingWith("protocol")
+                .hasMessageNotContaining("port");
     }
 
     @ParameterizedTest

@@ -94,6 +94,10 @@ public final class MatchRules {
                 ? IpProtocols.setNumber(spec.toBuilder(), spec.getProtocolNumber())
                         .build()
                 : spec;
+        if (spec.getPort() == 0 && errors.hasError("protocol")) {
+            // The intended protocol may have no port.
+            return named;
+        }
         if (IpProtocols.hasPort(named.getProtocol())) {
             errors.checkRange("port", spec.getPort(), 1, FlowSpecs.MAX_PORT);
         } else {
