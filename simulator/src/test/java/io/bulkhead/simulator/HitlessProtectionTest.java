@@ -92,8 +92,11 @@ class HitlessProtectionTest {
         startFlow(false, 20, TWO_PATHS);
 
         fixture.dropPackets(true, wire -> wire.equals(fixture.getWire(link)) && copyCounts.size() % 2 == 0);
+        fixture.runForMs(15_000);
+        assertHealth(FlowHealth.Level.DEGRADED, FlowHealth.Cause.PACKET_LOSS);
+
         // The estimate of the loss takes two windows of 10 s.
-        fixture.runForMs(35_000);
+        fixture.runForMs(20_000);
 
         assertHealth(FlowHealth.Level.DEGRADED, FlowHealth.Cause.PACKET_LOSS);
         assertThat(fixture.getRecord(flow).getMeasurement().getLossPpm()).isPositive();

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A boundary link's delay is small compared with the variation of its samples. The flow's bound is 50 ms. */
 class SmallLatencyExcessTest {
@@ -81,6 +82,20 @@ class SmallLatencyExcessTest {
         slow.fabric.setExtraLatency(slow.getWire("a-b"), 40 * MS);
         slow.runForMs(45_000);
         assertThat(slow.getRecord(tight).getHealth().getCause()).isEqualTo(Cause.LATENCY_UNVERIFIED);
+    }
+
+    /** The estimate is lowered by the longest time for which a report can wait, however long it has waited. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void routeOfTwiceATightBoundIsNotShownAsOk() {
+        ChainFixture slow = new ChainFixture("200 a b");
+        FlowSpec tight = slow.putFlow(slow.createFlow("a", "b").setMaxLatencyUs(10_000), 2_000);
+        slow.fabric.getSwitches().forEach(node -> node.getHost().setMessageDelay(5 * MS));
+
+        slow.fabric.setExtraLatency(slow.getWire("a-b"), 20 * MS);
+        slow.runForMs(60_000);
+
+        assertThat(slow.getRecord(tight).getHealth().getLevel()).isEqualTo(Level.DEGRADED);
     }
 
     /** The error covers the excess, so the flow neither moves nor shows `ok`. */

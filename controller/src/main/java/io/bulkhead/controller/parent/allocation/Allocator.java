@@ -301,6 +301,7 @@ public final class Allocator<T extends Demand> {
             return;
         }
         setDomains(demand, ask.domains());
+        demand.dropFreeBandwidthsOutsideDomains();
         for (Step.DomainRequest request : ask.requests()) {
             if (parent.children().findSession(request.domain()) == null) {
                 setState(demand, State.IDLE);

@@ -111,6 +111,8 @@ public abstract class Demand {
 
     int tightestTransitDomain = -1;
 
+    private final Int2LongMap freeKbpsByTransitDomain = new Int2LongArrayMap();
+
     /** The last wait for its grant that {@link #transitFreeKbps} has caused ended at this time. */
     long transitWaitEndNs = Long.MIN_VALUE;
 
@@ -208,6 +210,15 @@ public abstract class Demand {
         sourceFreeKbps = Long.MAX_VALUE;
         destinationFreeKbps = Long.MAX_VALUE;
         transitFreeKbps = Long.MAX_VALUE;
+        freeKbpsByTransitDomain.clear();
+    }
+
+    /** A transit domain that the candidate has left must not delay the grant. */
+    void dropFreeBandwidthsOutsideDomains() {
+        if (freeKbpsByTransitDomain.keySet().removeIf((int domain) -> !domains.get(domain))) {
+            transitFreeKbps = Long.MAX_VALUE;
+            freeKbpsByTransitDomain.forEach(this::lowerTransitFreeBandwidth);
+        }
     }
 
     void addFreeBandwidth(int domain, long freeKbps) {
@@ -215,7 +226,14 @@ public abstract class Demand {
             sourceFreeKbps = Math.min(sourceFreeKbps, freeKbps);
         } else if (domain == destinationDomain) {
             destinationFreeKbps = Math.min(destinationFreeKbps, freeKbps);
-        } else if (freeKbps < transitFreeKbps) {
+        } else {
+            freeKbpsByTransitDomain.mergeLong(domain, freeKbps, Math::min);
+            lowerTransitFreeBandwidth(domain, freeKbps);
+        }
+    }
+
+    private void lowerTransitFreeBandwidth(int domain, long freeKbps) {
+        if (freeKbps < transitFreeKbps) {
             transitFreeKbps = freeKbps;
             tightestTransitDomain = domain;
         }
