@@ -53,6 +53,20 @@ in another such run, but nothing had been committed 2 s after its cut. The last 
 - **A flow need not wait beyond its own first deadline.** That gained 10 ms at p99, since the allowance for congestion extends both, and raised the inversions from 52 to 83.
 - **A displaced local standby can queue its flow again.** Two flows then displaced each other until the deadline.
 
+## Combined lies
+
+A model-made review combined the messages in `CombinedLieTest`. The figures are simulated reroutes of one flow, which should take at most a deadline and 0.3 s for each liar.
+
+| The lie | ms | State |
+| --- | ---: | --- |
+| A rejection after 680 ms, with no free bandwidth. The value outlived its domain, and delayed the grant of a path that avoids it. | 1,475 | Fixed: 720 |
+| Legs after 680 ms, with no free bandwidth. The wait for the grant is limited by itself, not by what is left of the deadline. | 1,475 | Pinned |
+| No free bandwidth, the hold's end after 700 ms, and then no answer. The wait is charged only at a grant. | 1,750 | Pinned |
+| In a region, three ended holds of 240 ms, and then no answer, or no hops. Without the ended holds it takes 555 and 1,130 ms, and without the region 1,045 and 1,090. | 1,680, 2,050 | Pinned |
+| Two liars that end each hold after 5 ms. The flow paused between its attempts. | 3,285 | Pinned |
+
+A domain's time is kept in several accounts: the update's penalties, the demand's lost times, the wait for the grant, and each of these again in a region. One account for each flow and domain should close the pinned cases.
+
 ## Open
 
 1. **The tail.** Links that fill are few, but over 1% of the flows are among their last holders. They wait while any more urgent flow is unresolved, and retries of provisional refusals keep a few Mbit/s

@@ -61,3 +61,36 @@ All six proofs hold. Each limit is in [Security](../docs/security.md#limits), th
 | The tests of restores discard the orphans | As strict: most also assert forwarding before the discard. |
 
 The tests of the children's token fingerprints, and of retries that began under 0.3.0, were deleted with their code.
+
+## Second review
+
+A model-made review of the changes since fc26c84b, by a reviewer that wrote none of them. It read the differences, and ran the simulator's tests. Its own edits have had no second review.
+
+### Restored or pinned
+
+| Change | Verdict |
+| --- | --- |
+| 854ecfe0 subtracts 20 ms from the latency estimate, and lowered two bounds in `SmallLatencyExcessTest` | **Weaker.** With a bound of 10 ms, routes of 15 and 20 ms show `ok` beside control delays of 5 ms, and those of 15 to 30 ms beside delays of 30 ms. Without the subtraction all six show `latency_unverified`. It is no limit, since a child could report how long it has held a report back. Pinned as `routeOfTwiceATightBoundIsNotShownAsOk`. |
+| d52b7b6f deleted `OldMeterTest` without a reason | Restored. It passes unchanged. |
+| `flowIsDegradedWhileEitherPathIsLossy` waits 35 s instead of 15 | Only the measured loss needs two windows. The health is asserted after 15 s again. |
+
+### Limits
+
+| Limit | Verdict |
+| --- | --- |
+| A revoked token of `config.json` works after file system snapshots of the gateways and a restore | The proof holds only because a restore must keep that token, as in earlier releases. Suspending it at every restore would close the gap, and require `token add` after each. |
+| A liar has its plan entries negotiated (`flowWhoseEntryALiarRejectsIsReroutedWithinOneDeadline`) | Not a limit in the strict sense: a second entry for each flow could pass the pin. But the pin asked for more than the promise, and the replacement asserts that promise, with its control. |
+| Fragments pass only with `allow_fragments` | Agreed: a later fragment has no port. The replacement also checks that other ports stay closed. |
+
+### Accepted
+
+| Test or checker | Verdict |
+| --- | --- |
+| `RetryBacklogTest` has fixed delays | Accepted on its author's trace. 180 ms on each of the parent's messages is above the earlier mean. The domains' connections to their switches are no longer slow. |
+| The two replacements in `BystanderTest`, and the check of known latency | As strict as the promise. They check the bystanders every millisecond. |
+| `GrantOrderTest`, `FalseCapacityTest`, `LocalRoutingTest`, `InteriorRouterTest`, the plans' liars | They follow the new messages, with the same limits. `LocalRoutingTest` no longer shows that the parent retries the flow. |
+| `revocation.pml` | It permits revocation until the commit, as the design does, and has two more mutations that must fail. |
+| `RefusalRetryTest` denies conditions | The same limits. `falseNoticesOfCapacityAreRateLimited` still requires a retry, so its lie has an effect. |
+| `RestoredParentTest` ignores the names of a route's domains | Accepted: the leg IDs still fix the path. |
+| `RepeatedLieTest`, `RegionTest`, `RegionRerouteTest`, `SubmitTest`, `IdleCollectorTest`, `RestoredTokensIT`, `GROUP_DIVERSITY`, the lab's checks of copies | As strict or stricter. |
+| `InventoryUpdateTest`, `IngressTest`, `ChangeFeedTest`, `FlowFilesTest`, `RoutingWarmUpTest` | The product changed on purpose, and the expectations are as exact as before. |
