@@ -74,5 +74,5 @@ Now a cancelled update charges the domain that it waits for, and that limit depe
 3. **Ranks of standbys, and who revokes:** [the order of rank](order-of-rank.md) replaces the first two decisions above.
 4. **A deadline still cancels.** An alternative in parallel needs two holds for one flow key. `RerouteBoundTest.flowIsReroutedBesideFourFlappingDomains` and
    `FalseRefusalTest.slowHonestRegionCausesNoRefusalBesideAFullDomain` wait for that, and blame is still charged to a region, not to the domain in it.
-5. **Plans** are [cached holds](plans-as-holds.md), but keep their own bulk commit.
+5. **Plans** use the allocator for their negotiations, but keep their own order, evictions and withholding, with their pinned tests.
 6. **The work around the allocator** is still one object at a time: about 44 µs of the parent's thread for each flow, simulated.

@@ -1,6 +1,4 @@
-# A plan's outdated refusal gave an urgent flow's capacity to lower priorities
-
-What this page calls open was fixed by [plans as cached holds](plans-as-holds.md).
+# A plan's outdated refusal gave an urgent flow's capacity to lower priorities (open)
 
 **Found by** a model-made tester, on real processes at 70c3a093.
 

@@ -1,7 +1,5 @@
 # A plan precedes an urgent flow whose planned detour fails too
 
-What this page calls open was fixed by [plans as cached holds](plans-as-holds.md).
-
 **Open. No fix was tried.**
 
 **Found by** a model-made tester, on real processes at a0040f3b: a plain flow in 2 of 3 runs, and a member of a diversity group in 2 of 2.

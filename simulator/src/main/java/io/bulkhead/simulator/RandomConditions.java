@@ -44,7 +44,8 @@ final class RandomConditions {
                 drawCount(defaults.busyUpdateCount()),
                 drawCount(defaults.maxStartsPerStep()),
                 Settings.DEFAULTS.planEntriesPerFlow(),
-                1);
+                1,
+                defaults.maxWithheldEntryCount());
     }
 
     private DomainSettings drawDomainSettings() {

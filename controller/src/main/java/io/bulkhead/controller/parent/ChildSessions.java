@@ -252,7 +252,9 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         Session session = peer == null ? null : peer.child.getSession();
         Report report = message.getReport();
         if (peer != null && session != null && session.connection == connection) {
-            contingencies.applyUrgentReport(peer.child, session, report, environment.getTimeNs());
+            if (report.getPlansCount() > 0) {
+                contingencies.applyUrgentReport(peer.child, session, report, environment.getTimeNs());
+            }
             reports.handleMeasurements(peer.child, report, environment.getTimeNs());
         }
         if (peer != null && message.hasHello()) {

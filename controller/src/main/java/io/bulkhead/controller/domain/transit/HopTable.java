@@ -48,6 +48,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that enter this domain by a boundary port. The parent admitted their rates against holds. */
@@ -65,7 +66,7 @@ public final class HopTable {
 
         boolean isDirty;
         boolean isProgrammed;
-        boolean isLogged;
+        public boolean isLogged;
 
         InstalledHop(Hop hop, InstalledLeg installedLeg, Route route) {
             this.hop = hop;
@@ -80,11 +81,6 @@ public final class HopTable {
 
         public long getReservedKbps() {
             return hop.getIsDormant() ? 0 : QueueModel.getReservedKbps(hop.getRateKbps(), getFlowLimits(hop));
-        }
-
-        /** Returns whether an activation may raise its rate. */
-        public boolean isUsable() {
-            return isLogged && hop.getRateKbps() != 0 && !route.isFailed();
         }
 
         /** Requires a leg without an exit port. */
@@ -172,9 +168,6 @@ public final class HopTable {
                         findHop((int) (stored.getKeys(index) >>> Integer.SIZE), (int) stored.getKeys(index));
                 if (installed != null) {
                     activateRate(installed, stored.getRatesKbps(index));
-                    if (stored.getOverbookedKeysList().contains(stored.getKeys(index))) {
-                        overbookedHops.add(installed);
-                    }
                     programHop(installed);
                 }
             }
@@ -224,9 +217,6 @@ public final class HopTable {
         for (InstalledHop installed : dirtyHops) {
             if (installed.isProgrammed) {
                 record.addKeys(getKey(installed.hop)).addRatesKbps(installed.hop.getRateKbps());
-                if (overbookedHops.contains(installed)) {
-                    record.addOverbookedKeys(getKey(installed.hop));
-                }
             }
         }
         // The records are restored in the order of their keys.
@@ -324,10 +314,9 @@ public final class HopTable {
     }
 
     /** A hop whose own hold fitted is not the cause of a negative residual, and keeps its class. */
-    public void detectOverbooking(InstalledHop installed) {
+    private void detectOverbooking(InstalledHop installed) {
         if (interior.isOverbooked(installed.getLeg()) && !holds.isHeldWithinCapacity(installed.getLeg())) {
             overbookedHops.add(installed);
-            markDirty(installed);
         }
     }
 
@@ -552,6 +541,14 @@ public final class HopTable {
             }
         }
         routes.repairRoutes(brokenLabels);
+    }
+
+    public void reportUnusableDormantHops(Predicate<Leg> isUsable) {
+        for (InstalledHop installed : dormantHops.values()) {
+            if (interior.network.isPortDown(installed.entryPort) || !isUsable.test(installed.getLeg())) {
+                reports.addUnusableRoute(installed.route.label);
+            }
+        }
     }
 
     /** Passes on each hop's leg and number of flows. */

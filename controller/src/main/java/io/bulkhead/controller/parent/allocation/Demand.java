@@ -155,11 +155,6 @@ public abstract class Demand {
         holdRank = search != null && seeksPairBeforeSinglePath() ? Ranks.toStandbyRank(rank) : rank;
     }
 
-    /** Returns whether it keeps its holds once it is agreed, and is not granted. */
-    protected boolean isCached() {
-        return false;
-    }
-
     boolean holdsNothing() {
         return defersHolds || isDryRun();
     }

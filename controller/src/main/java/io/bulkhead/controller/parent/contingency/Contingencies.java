@@ -6,8 +6,8 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.update.PlannedCommits;
 import io.bulkhead.controller.parent.update.UpdateEngine;
+import io.bulkhead.protocol.Overcommitment;
 import io.bulkhead.protocol.PlanReport;
-import io.bulkhead.protocol.Ready;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.InvalidClaimException;
@@ -15,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ObjDoubleConsumer;
-import java.util.stream.Stream;
 
 /**
  * The parent's contingency plans. {@link PlanSet} builds them in the background, and {@link Trigger} activates one when its
@@ -27,6 +26,7 @@ public final class Contingencies {
     private final ParentContext parent;
     private final PlannedCommits commits;
     private final PlanSet plans;
+    private final PlanAuditor auditor;
     private final Trigger trigger;
     private final boolean isEnabled;
 
@@ -38,6 +38,7 @@ public final class Contingencies {
         commits = engine.plannedCommits;
         plans = new PlanSet(parent, engine);
         reports = new RiskReports(parent, engine, plans);
+        auditor = new PlanAuditor(parent);
         trigger = new Trigger(parent, engine, plans);
         isEnabled = !parent.topology().hasRegions()
                 && !parent.topology().getInventory().hasOutsideDomain();
@@ -66,19 +67,15 @@ public final class Contingencies {
     /** Takes the parts of a report that an activation waits for. */
     public void applyUrgentReport(Child child, Session session, Report whole, long nowNs) {
         int domain = child.number;
-        Activation activation = trigger.findCommittingActivation();
-        for (int index = 0; activation != null && index < whole.getReceivedProbesCount(); index++) {
-            activation.onProbeReceived(domain, whole.getReceivedProbes(index), nowNs);
-        }
+        // The engine probes a route before it believes a proven liar that the route has failed.
+        boolean isCredible = session.isCurrent(whole, parent.deadlines().getCongestionNs(), nowNs)
+                && !parent.trust().hasMisbehaved(domain);
         for (PlanReport report : whole.getPlansList()) {
-            Plan plan = plans.findPlan(report.getPlan());
-            if (plan == null || !plan.overlay.isAttached(domain)) {
+            PlanBuilder builder = plans.findBuilder(report.getPlan());
+            if (builder == null || !builder.plan.overlay.isAttached(domain)) {
                 continue;
             }
-            Overlay overlay = plan.overlay;
-            // The engine probes a route before it believes a proven liar that the route has failed.
-            boolean isCredible = session.isCurrent(whole, parent.deadlines().getCongestionNs(), nowNs)
-                    && !parent.trust().hasMisbehaved(domain);
+            Overlay overlay = builder.plan.overlay;
             boolean isDamage =
                     report.getState() == PlanReport.State.DAMAGED || report.getState() == PlanReport.State.FAILED;
             if (isDamage && isCredible && overlay.hasAnswered(domain)) {
@@ -90,47 +87,52 @@ public final class Contingencies {
             } else if (isDamage) {
                 damagedOverlays.add(overlay);
             }
-            if (report.hasReady() && activation != null && activation.plan == plan) {
-                activation.onReady(domain, report.getReady(), nowNs);
+            if (report.hasReady()) {
+                trigger.onReady(builder.plan, domain, report.getReady(), nowNs);
             }
         }
     }
 
-    /** The end of the child's session is among the inputs that wait for the activation, and no Ready can follow. */
+    /** The end of the child's session is among the inputs that wait for the activation. */
     public void onSessionEnding(Child child, long nowNs) {
-        Activation activation = trigger.findCommittingActivation();
-        if (activation != null) {
-            activation.onReady(child.number, Ready.getDefaultInstance(), nowNs);
-        }
+        trigger.onSessionLost(child.number, nowNs);
     }
 
     /** Takes the rest of a report. */
     public void handleReport(Child child, Report report, long nowNs) {
+        report.getUnusableRoutesList().forEach(label -> commits.removeDormantRoute(label, child.number));
         report.getFailedRoutesList().forEach(label -> commits.removeDormantRoute(label, child.number));
         if (report.hasInteriorRisks()) {
             plans.ranking.setInteriorRisks(child.number, report.getInteriorRisks());
         }
         for (PlanReport planReport : report.getPlansList()) {
-            streamAllPlans()
-                    .filter(plan -> plan.id == planReport.getPlan() && plan.overlay.isAttached(child.number))
-                    .forEach(plan -> handlePlanReport(child, plan, planReport, nowNs));
+            reports.handleReport(child, planReport);
+            PlanBuilder builder = plans.findBuilder(planReport.getPlan());
+            if (builder != null && builder.plan.overlay.isAttached(child.number)) {
+                handlePlanReport(child, builder.plan, planReport, nowNs);
+            }
         }
-        for (Plan plan : report.getReceivedProbesCount() == 0 ? List.<Plan>of() : plans.getPlans()) {
-            for (int index = 0; plan.demands.verifier.hasRoutes() && index < report.getReceivedProbesCount(); index++) {
-                plan.demands.verifier.onProbeReceived(child.number, report.getReceivedProbes(index));
+        for (PlanBuilder builder :
+                report.getReceivedProbesCount() == 0 ? List.<PlanBuilder>of() : plans.getBuilders()) {
+            for (int index = 0; builder.verifier.hasRoutes() && index < report.getReceivedProbesCount(); index++) {
+                builder.verifier.onProbeReceived(child.number, report.getReceivedProbes(index));
             }
         }
     }
 
-    private Stream<Plan> streamAllPlans() {
-        return Stream.concat(plans.getPlans().stream(), reports.streamTrialPlans());
-    }
-
     private void handlePlanReport(Child child, Plan plan, PlanReport report, long nowNs) {
-        if (plan.overlay.isTrial && !plan.overlay.hasAnswered(child.number)) {
-            plan.overlay.applyReport(child.number, report);
+        for (int slot : report.getInvalidSlotsList()) {
+            if (slot >= 0
+                    && plan.entries.liveSlots.get(slot)
+                    && plan.entries.sourceDomains.getInt(slot) == child.number) {
+                plan.invalidateEntry(plan.entries.getEntry(slot));
+            }
         }
-        report.getLostHoldsList().forEach(key -> plan.demands.onHoldLost(key, child.number));
+        for (Overcommitment overcommitment : report.getOvercommitmentsList()) {
+            if (!plan.hasStaleEntries() && child.planScanLimit.tryAcquire(nowNs)) {
+                auditor.freeOvercommittedLegs(plan, child.number, overcommitment);
+            }
+        }
         try {
             if (report.hasCosts() && child.planScanLimit.tryAcquire(nowNs)) {
                 plan.overlay.setCosts(
@@ -143,8 +145,10 @@ public final class Contingencies {
         }
     }
 
+    /** The child's holds end with its session. Its entries stay, and fire again once it has a new one. */
     public void onSessionEnded(Child child) {
-        streamAllPlans().forEach(plan -> plan.demands.onSessionEnded(child.number));
+        reports.onSessionEnded(child);
+        plans.getBuilders().forEach(builder -> builder.abandonAttempts(attempt -> attempt.hasDomain(child.number)));
     }
 
     public void advanceActivation(long nowNs) {
@@ -155,11 +159,13 @@ public final class Contingencies {
                 parent.children().getAll().forEach(child -> overlay.dismissFailure(child.number));
             }
             damagedOverlays.clear();
+            plans.invalidateEntries();
         }
     }
 
     public void checkTimeouts(long nowNs) {
-        plans.getPlans().forEach(plan -> plan.demands.checkTimeouts(nowNs));
+        plans.getBuilders().forEach(builder -> builder.checkTimeouts(nowNs));
+        auditor.auditPlans(plans.getBuilders(), nowNs);
     }
 
     public void advancePlans(long nowNs) {
@@ -171,14 +177,16 @@ public final class Contingencies {
 
     public void collectMetrics(ObjDoubleConsumer<String> collector) {
         trigger.collectMetrics(collector);
-        collector.accept("bulkhead_plans", plans.getPlans().size());
+        collector.accept("bulkhead_plans", plans.getBuilders().size());
         collector.accept(
                 "bulkhead_plan_entries",
-                plans.getPlans().stream().mapToInt(plan -> plan.plannableCount).sum());
+                plans.getBuilders().stream()
+                        .mapToInt(builder -> builder.plan.entries.getEntryCount())
+                        .sum());
         collector.accept(
                 "bulkhead_plan_entries_ready",
-                plans.getPlans().stream()
-                        .mapToInt(plan -> plan.countEntries(Entry.State.READY))
+                plans.getBuilders().stream()
+                        .mapToInt(builder -> builder.plan.entries.countReadyEntries())
                         .sum());
     }
 }

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.contingency;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.RiskLoads;
@@ -19,23 +18,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Ranks the risks by the flows that they carry. A link in an SRLG fails with it, and is no risk of its own. */
 final class RiskRanking {
-    private static final int MAX_PLAN_COUNT = 64;
-
-    /** A risk is worth a plan if it carries one in this many flows. */
-    private static final int FLOWS_PER_AFFECTED_FLOW = 25;
-
     /** One domain's word decides only this many of the candidates. */
-    private static final int MAX_RISKS_PER_DOMAIN = 8;
+    static final int MAX_RISKS_PER_DOMAIN = 8;
 
     // An honest domain sends a list every 2 s while its load changes, and otherwise every 30 s.
     private static final int CHANGE_BURST_COUNT = 32;
     private static final long CHANGE_INTERVAL_NS = 15_000 * Timing.MS;
-
-    private static final Comparator<RankedRisk> LARGEST_FIRST = Comparator.comparingInt(risk -> -risk.flowCount());
 
     record RankedRisk(Risk risk, int flowCount) {}
 
@@ -55,7 +46,7 @@ final class RiskRanking {
     }
 
     /** Returns the number of flows that the budget of entries is a multiple of. */
-    private static int countFlows(ParentContext parent) {
+    static int countFlows(ParentContext parent) {
         return parent.flows().countFlows(FlowState.INSTALLED) + parent.flows().countFlows(FlowState.REFUSED);
     }
 
@@ -84,47 +75,13 @@ final class RiskRanking {
         }
     }
 
-    /**
-     * Returns the risks that get a plan, the largest first. The parent cannot check an interior risk, so that gets only
-     * the budget that the others leave, and that of smaller risks on its own domain's links.
-     */
-    List<RankedRisk> selectRisks(Predicate<Risk> hasPlan) {
-        int minFlowCount =
-                Math.max(parent.getSettings().minPlannedFlowCount(), countFlows(parent) / FLOWS_PER_AFFECTED_FLOW);
-        int directionCount = parent.children().getAll().stream()
-                .mapToInt(child -> child.ingressFlows.size())
-                .sum();
-        // The lower threshold keeps a plan from coming and going with a few flows.
-        List<RankedRisk> candidates = listRisks(minFlowCount - minFlowCount / 4, directionCount);
-        candidates.removeIf(ranked -> ranked.flowCount() < minFlowCount && !hasPlan.test(ranked.risk()));
-        candidates.sort(Comparator.comparing(ranked -> ranked.risk().hasInteriorId()));
-        List<RankedRisk> selected = new ArrayList<>();
-        long budget = computeEntryBudget(parent);
-        for (RankedRisk ranked : candidates) {
-            List<RankedRisk> replaced = new ArrayList<>();
-            long remaining = budget - ranked.flowCount();
-            for (RankedRisk other : Lists.reverse(selected)) {
-                if (remaining < 0
-                        && other.flowCount() < ranked.flowCount()
-                        && isLinkOfDomain(other.risk(), ranked.risk())) {
-                    replaced.add(other);
-                    remaining += other.flowCount();
-                }
-            }
-            if (remaining >= 0 && selected.size() - replaced.size() < MAX_PLAN_COUNT) {
-                selected.removeAll(replaced);
-                selected.add(ranked);
-                budget = remaining;
-            }
-        }
-        selected.sort(LARGEST_FIRST);
-        return selected;
-    }
-
-    private boolean isLinkOfDomain(Risk link, Risk interior) {
-        return link.hasBoundaryLink()
-                && interior.hasInteriorId()
-                && parent.topology().findExit(interior.getDomain(), link.getBoundaryLink()) >= 0;
+    /** As {@link #listRisks}. The interior risks of one domain get at most one entry for each direction of a flow. */
+    List<RankedRisk> listCandidates(int minFlowCount) {
+        return listRisks(
+                minFlowCount,
+                parent.children().getAll().stream()
+                        .mapToInt(child -> child.ingressFlows.size())
+                        .sum());
     }
 
     /** Returns the risks of at least {@code minFlowCount} flows, the largest first. */
@@ -166,7 +123,7 @@ final class RiskRanking {
                 }
             }
         });
-        risks.sort(LARGEST_FIRST);
+        risks.sort(Comparator.comparingInt(risk -> -risk.flowCount()));
         return risks;
     }
 }

@@ -3,9 +3,11 @@ package io.bulkhead.controller.parent.contingency;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
+import io.bulkhead.protocol.Ready;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ObjDoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -98,10 +100,16 @@ final class Trigger {
         }
     }
 
-    /** Returns the activation that awaits Ready and probes, or null. */
-    @Nullable
-    Activation findCommittingActivation() {
-        return state == State.COMMITTING ? activation : null;
+    void onReady(Plan plan, int domain, Ready ready, long nowNs) {
+        if (state == State.COMMITTING && Objects.requireNonNull(activation).plan == plan) {
+            activation.onReady(domain, ready, nowNs);
+        }
+    }
+
+    void onSessionLost(int domain, long nowNs) {
+        if (state == State.COMMITTING) {
+            Objects.requireNonNull(activation).onSessionLost(domain, nowNs);
+        }
     }
 
     void advance(long nowNs) {
@@ -151,7 +159,7 @@ final class Trigger {
     }
 
     private List<Plan> listOtherFailures() {
-        return plans.getPlans().stream()
+        return plans.listDamagedPlans().stream()
                 .filter(plan -> plan.overlay.getFailedWitnesses() != 0
                         && !firstCauses.stream().allMatch(plan.overlay.findCommonCauses()::get))
                 .toList();
@@ -166,13 +174,9 @@ final class Trigger {
     }
 
     private void selectPlan(long nowNs) {
-        List<Plan> damaged = isSecondActivation
-                ? listOtherFailures()
-                : plans.getPlans().stream()
-                        .filter(plan -> plan.overlay.isDamaged())
-                        .toList();
+        List<Plan> damaged = isSecondActivation ? listOtherFailures() : plans.listDamagedPlans();
         Plan largest = damaged.stream()
-                .max(Comparator.comparingInt(plan -> plan.getEntries().size()))
+                .max(Comparator.comparingInt(plan -> plan.entries.getEntryCount()))
                 .orElse(null);
         int witnessCount = largest == null ? 0 : Long.bitCount(largest.overlay.getFailedWitnesses());
         if (witnessCount > failedWitnessCount) {
@@ -185,22 +189,27 @@ final class Trigger {
                 && nowNs - firstReportNs < parent.getSettings().deadlineNs() / 4;
         if (largest != null && !largest.overlay.isWhollyFailed() && mayGrow) {
             if (earlyAdmission == null && reporters.cardinality() > 2) {
-                earlyAdmission = admitPlan(largest, largest.overlay.getAllWitnesses(), nowNs);
+                plans.invalidateEntries();
+                earlyAdmission = admitPlan(largest, largest.overlay.getAllWitnesses());
             }
             return;
+        }
+        if (earlyAdmission == null
+                || largest == null
+                || !earlyAdmission.isFor(largest, largest.overlay.getFailedWitnesses())) {
+            earlyAdmission = null;
+            plans.invalidateEntries();
         }
         Plan selected = largest != null && largest.overlay.isWhollyFailed()
                 ? largest
                 : damaged.stream()
-                        .max(Comparator.comparingLong(Trigger::countTriggeredEntries))
+                        .max(Comparator.comparingInt(plan -> plan.entries
+                                .findTriggeredSlots(plan.overlay.getFailedWitnesses())
+                                .cardinality()))
                         .orElse(null);
-        Admission admission = earlyAdmission;
-        if (selected != null
-                && (admission == null
-                        || admission.plan != selected
-                        || admission.failedWitnesses != selected.overlay.getFailedWitnesses())) {
-            admission = admitPlan(selected, selected.overlay.getFailedWitnesses(), nowNs);
-        }
+        Admission admission = selected == null || earlyAdmission != null
+                ? earlyAdmission
+                : admitPlan(selected, selected.overlay.getFailedWitnesses());
         if (selected == null
                 || admission == null
                 || 2 * admission.admittedSlots.cardinality()
@@ -208,7 +217,7 @@ final class Trigger {
             endSuspension(nowNs);
             return;
         }
-        activation = new Activation(parent, admission, nowNs);
+        activation = new Activation(parent, selected, admission, nowNs);
         activationCount++;
         if (!isSecondActivation) {
             firstAdmission = admission;
@@ -218,20 +227,21 @@ final class Trigger {
         LOG.info(
                 "Activating {} of the {} entries of plan {}, {} ms after the first report",
                 admission.admittedSlots.cardinality(),
-                selected.getEntries().size(),
+                selected.entries.getEntryCount(),
                 selected.id,
                 (nowNs - firstReportNs) / Timing.MS);
     }
 
-    private static long countTriggeredEntries(Plan plan) {
-        return plan.getEntries().stream()
-                .filter(entry -> entry.isTriggered(plan.overlay.getFailedWitnesses()))
-                .count();
-    }
+    private Admission admitPlan(Plan plan, long failedWitnesses) {
 
-    private Admission admitPlan(Plan plan, long failedWitnesses, long nowNs) {
-        plans.refreshPlan(plan, nowNs);
-        return new Admission(parent, engine, plan, failedWitnesses, recentFailures.listFailures(), firstAdmission);
+        return new Admission(
+                parent,
+                plan,
+                failedWitnesses,
+                engine.plannedCommits.collectOfferedLabels(),
+                recentFailures.listFailures(),
+                plans.streamUnplannedFlows(plan),
+                firstAdmission);
     }
 
     void collectMetrics(ObjDoubleConsumer<String> collector) {
