@@ -1,0 +1,59 @@
+# Plans as cached holds
+
+**Problem.** Plans used the allocator's negotiation, but had their own order, evictions, audit, pacer and withholding. Each gave capacity to the wrong flow in some case:
+15 tests were pinned, and the planned fiber cut of `wolders` had 300 to 430 priority inversions.
+
+**This design is not in the product,** because no real run of it was as fast as the plans of 0.4.0. Commit d3ab0526 has its code, tests and docs, and the next one reverts it.
+
+Figures marked *simulated* are single runs of that cut in the simulator, 5 s after the load, with the workload's changes and message delays up to 25 ms. They count no CPU time.
+The cut affects 43,300 flows, so its p99 is that of the plan only while fewer than 433 are left to the engine. That number decided most choices.
+
+## The bulk commit stays
+
+| Option | Result |
+| --- | --- |
+| Hand each entry to the engine as an agreed demand, and delete Activate, Ready and Go | Not built. Without its negotiation, the engine costs the parent's thread about 38 µs a flow, or 1.6 s for this cut, against a p99 of 0.4 s. It would have removed an estimated 2,000 more lines. |
+| Keep that commit, and replace all that decides who gets capacity | Chosen, since the cut must not become slower. The code shrank by only about 150 lines, where the goal was 2,500. |
+
+So the activation still suspends the engine, and `Trigger`, `SuspensionLimit` and `RecentFailures` remain.
+
+## Each change
+
+All simulated. *Left* are the entries that had paths and got no Go.
+
+| Change, cumulative | Unresolved at the cut | Left | Inversions |
+| --- | --- | ---: | ---: |
+| Entries keep revocable holds. At the cut, an entry waits if more urgent flows without a result could fill one of its links. | 201 flows, 9.4 Mbit/s | 6,010 | 72, before the end |
+| An entry that has lost four holds waits 0.2 s, not 5 s. It may use its survivor's interior links at the activation. | 84 flows, 4.8 Mbit/s | about 4,000 | 158 |
+| The flows without a result ask for holds with Activate, in place of the margin. A lower capacity displaces a hold only after 400 ms. | none; 56 had holds | 185 | 31 |
+
+The credit for a survivor's links alone lowered the entries that a domain rejected from 188 to 62.
+
+## Real runs
+
+Single runs of the cut on a shared machine, where the cluster got about 20 cores. They show no speed: a quiet machine has yet to confirm the p99.
+
+| Finding | Change |
+| --- | --- |
+| Plans that were built without a limit took the CPU from real flows. | The smaller plans and the changed flows share 250 running negotiations. They complete later than before. |
+| Activate left 193 ms after the first report, and 41,299 entries were committed after 993 ms. `check-run` passed, with 16 inversions (2 disconnected) and a p99 of 4 s. | Fewer entries wait for the last Ready. |
+
+Simulated, the final code has 54 inversions (2 disconnected), and 15 late refusals after 2 s. With the limit, a plan lacks more flows at the cut: 126.
+
+## Wrong guesses
+
+- **A plan lacks about five flows, so the grant rule contests few entries.** It lacks 50 to 80. Each real change on a full link displaces an entry, which displaces others, and a wide one
+  leaves room that narrow ones take and lose again. And each Mbit/s of margin contested about 570 entries, since the last ones on full links have 16 to 64 kbit/s. Comparing end legs only with the flows
+  of their domain did not help: 2,700 of 3,900 were contested in transit. One round of real holds, whose answer nobody awaits, names the links exactly. The margin remains for detours that fail with the cut.
+- **A planned refusal can be checked at the rank of a repair.** It then competes with the entries that wait for a survivor's capacity, and another flow of its rank is refused instead. It is now a retry.
+- **A demand may end another in a listener.** A refused pair and its single path are two demands. Ending one while a search on another thread read it crashed the parent's warm-up, and 30 random tests.
+- **The flows outside the plan start 12 s after the cut.** They start after 1.3 s. The timeline also counted the first update of a flow that the plan had moved, which was an operator's later request.
+
+## Limits
+
+- A plan has one entry for each flow, so a domain on it can have that flow negotiated. A second entry that avoids each domain would multiply the switch entries.
+- The holds of a missing flow are those of its first candidate. If that is rejected, a less urgent entry can take what a later one needs.
+- On a boundary link, a narrow flow displaces no wider one of its rank.
+- The parent cannot check an interior risk, so false ones still compete with other domains' interior risks.
+- **Open:** `FailedDetourTest.flowWhoseDetourIsReportedDownLaterPrecedesLowerPriorities` passes on top of 56b4199a, and fails on top of 90ed8f52. It is untraced. Probably the detour's report, up to 10 ms late,
+  now arrives after Go, and nothing takes capacity back from a committed entry.
