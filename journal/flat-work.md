@@ -42,7 +42,7 @@ The parent's thread, *shared*, in ms for 39,000 flows, before these changes:
 | They skip updates that await no child | Not measured |
 | Flows are prefetched in partitions of 32 | *Simulated:* reconciliation 84 ms to 56 and 71 in two runs. No gain shown for hops and commits. Failed routes were not measured. |
 | Sweeps and audits yield for one deadline | *Shared*, with an earlier limit of 1.5 s: checks and counters took 70 ms of the first 2.5 s. They had taken 185 ms of 4 s. |
-| A niceness of -15 for the controller's thread | *Shared:* its wait for a core fell from 22% to 6%. It then ran more of the helpers' searches (330 to 470 ms), so they now have that niceness too. |
+| A niceness of -15 for the controller's thread | *Shared:* its wait for a core fell from 22% to 6%. It then ran more of the helpers' searches (330 to 470 ms), so they got that niceness too. Removed: it showed no gain at p99, and 36 such threads of four replicas can starve the switches and domains of the same machine. That they did is suspected, not shown. |
 | 8,192 starts in a step, instead of 4,096 | *Shared:* `started` p99 1.7 s to 0.7 s, and no gain at the end. The simulator with CPU time showed none for 16,384 either. Reverted, since longer steps make every round longer. |
 | No forced collection within 4 s of a failure | The idle collector had resumed after 0.75 or 1 s. *Shared:* 26 domain replicas paused for up to 129 ms between 1.2 and 1.6 s after the cut. |
 | Domains submit a storm's first batch at once, and the others 50 ms apart | Not measured. Each large batch of commands had waited 50 ms for more, although the parent's steps are further apart. |

@@ -22,7 +22,7 @@ final class SystemdUnit {
             Restart=always
             RestartSec=1
             LimitNOFILE=65536
-            LimitNICE=-15
+            LimitNICE=-4
             UMask=0077
             NoNewPrivileges=yes
             PrivateTmp=yes

@@ -37,10 +37,10 @@ final class ControllerLoop implements Executor {
         thread.setUncaughtExceptionHandler((unused, cause) -> onDeath.accept(cause));
     }
 
+    /** Sets the thread's niceness to -4, if the process may. */
     @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it: every flow waits for this thread.
     void raisePriority() {
         thread.setPriority(Thread.MAX_PRIORITY);
-        execute(Niceness::prioritizeCurrentThread);
     }
 
     /** While no input arrives, the time between steps doubles up to {@code maxIdleWaitNs}. */

@@ -70,7 +70,7 @@ public final class ParentProcess extends ReplicaProcess {
                         .mapToObj(index -> createThreadPool("output", 1))
                         .toList(),
                 createWorkers(),
-                createUrgentThreadPool("helper", MAX_HELPER_COUNT));
+                createThreadPool("helper", MAX_HELPER_COUNT, Thread.MAX_PRIORITY));
         Transport transport = addResource(new Transport(credentials, limitToCoreCount(MAX_IO_THREAD_COUNT)));
         PeerEndpoint peers = new PeerEndpoint(
                 agreement,

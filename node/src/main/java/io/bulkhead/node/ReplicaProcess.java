@@ -15,7 +15,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,28 +73,18 @@ public abstract class ReplicaProcess implements AutoCloseable {
 
     /** Starts {@code maxThreadCount} threads as they are needed, or one for each core if that is less. */
     final Executor createThreadPool(String name, int maxThreadCount) {
-        return createThreadPool(maxThreadCount, new DefaultThreadFactory(name, true));
+        return createThreadPool(name, maxThreadCount, Thread.NORM_PRIORITY);
     }
 
-    /** As {@link #createThreadPool(String, int)}, with the priority of the controller's thread. */
-    final Executor createUrgentThreadPool(String name, int maxThreadCount) {
-        ThreadFactory factory = new DefaultThreadFactory(name, true, Thread.MAX_PRIORITY);
-        return createThreadPool(
-                maxThreadCount,
-                worker -> factory.newThread(() -> {
-                    Niceness.prioritizeCurrentThread();
-                    worker.run();
-                }));
-    }
-
-    private Executor createThreadPool(int maxThreadCount, ThreadFactory factory) {
-        ExecutorService pool = Executors.newFixedThreadPool(limitToCoreCount(maxThreadCount), factory);
+    final Executor createThreadPool(String name, int maxThreadCount, int priority) {
+        ExecutorService pool = Executors.newFixedThreadPool(
+                limitToCoreCount(maxThreadCount), new DefaultThreadFactory(name, true, priority));
         resources.push(pool::shutdownNow);
         return task -> {
             try {
                 pool.execute(task);
             } catch (RejectedExecutionException e) {
-                LOG.debug("Dropping a task: the replica is closed");
+                LOG.debug("Dropping a task of {}: the replica is closed", name);
             }
         };
     }
