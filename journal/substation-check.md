@@ -24,14 +24,17 @@ if its entries are gone, and a replaced flow `removal_unconfirmed`.
 | --- | --- | --- | --- | --- |
 | Random flows | 2 | 04af6023 | 217,000 frames | right, once finding 1 was avoided |
 | The same, with receivers | 3 | c7d14671 | 297,000 frames | right |
+| The same | 2 | 7915ea3b | 133,000 frames | right |
 | Combined faults | 2 | 90ed8f52 | 240,000 frames | right; see the remarks |
 | Repairs in service | 2 | 04af6023 | 30,000 frames | no loss; findings 3 and 6 |
 | Up to 16 receivers | 2 | c7d14671 | 8,000 frames | findings 2, 4 and 5 |
 | Software switch, `lab run` with 80 random flows | 2 | 7f1e916e | 86,000 packets | finding 7, and no other violation. The judge left 61 refusals and one reroute time undetermined. |
 | Histories | 2, 3 | 04af6023 | 681 requests, 29 faults | Three reads got no answer in 120 s while another job had all cores. The checker did not yet accept `removal_unconfirmed`. |
 | Histories | 2 | 7f1e916e | 890 requests, 18 faults | right |
+| Histories | 3 | 7915ea3b | 464 requests, 15 faults | One round had not settled after 50 s while another job had all cores. It was right 9 s later. |
 | Shortages | 2 | c7d14671 | 8 cuts | Seven were right. One had not settled after 47 s, while a domain's processes were starved; it did after the repair. |
 | Shortages | 3 | 90ed8f52 | 6 cuts | right, but for finding 8 |
+| The same seed | 3 | 7915ea3b | 6 cuts | right, and without finding 8. For 81 s after the initial load, no reading was free of events, so that state was not checked; the cause was not traced. |
 | Upgrades | 2 | 90ed8f52 | 158,000 frames | right |
 | Tokens | 2 | 90ed8f52 | 5 cases | right |
 
@@ -46,7 +49,7 @@ if its entries are gone, and a replaced flow `removal_unconfirmed`.
 | 5 | The JSON number 8892 was stored as the EtherType 0x22bc. | fixed |
 | 6 | `network apply` accepts a `gateway_ip` outside a LAN's prefixes, so a typing error there ends its ARP replies. An on-link gateway needs that freedom. | reported |
 | 7 | A receiver without a path has no lines in `packets.jsonl` while another has one, so the judge reports `too_few_packets`. | known issue |
-| 8 | With regions, flows stayed disconnected although they fit without the new paths of lower priorities: 2 after a plain cut, 2 with a crash of the parent's leader, and 9 with that of a region's. Six had priority 6 or 7. The cause was not traced; starved processes can outlast the wait of 1 s. | known issue |
+| 8 | With regions, flows stayed disconnected although they fit without the new paths of lower priorities: 2 after a plain cut, 2 with a crash of the parent's leader, and 9 with that of a region's. Six had priority 6 or 7. A second run did not show it. The cause was not traced; starved processes can outlast the wait of 1 s. | known issue |
 
 Twice a flow's health was worse than its traffic for over 60 s. A domain that was restored from a backup took the drops of an earlier outage for new ones (`frames_dropped`).
 Flows through an emptied switch kept `packet_loss` after its repair.
