@@ -47,6 +47,30 @@ Real single runs of fc26c84b. **The allocator has missed its goals, and large cu
 The checker found no inversion after the fiber cut, against 384 in 0.4.0. That shows little: it looks 2 s after the cut, when about half of the flows or more had no new path yet.
 The simulator's last count, before the children's rows depended on the rank, was 254.
 
+### Later runs
+
+Single runs after [the shortages](shortages.md), [the order of rank](order-of-rank.md), [the faults in regions](faults-in-regions.md) and [the flat work](flat-work.md).
+Times are p50 and p99 in seconds. *Late* flows fitted and were refused or pending after 2, 5 and 10 s, of at most 2,000 sampled. *Wait* is the time for which the 32 vCPUs waited for their host.
+*Shared* runs had precedence on a machine with other jobs, so their times are only indications.
+
+| Scenario | Commit | Wait, s | Checker | Time | Late | Inversions |
+| --- | --- | ---: | --- | --- | --- | ---: |
+| `fiber-cut` | 0066fef6 | 101 | passes | 0.43; 1.06 | 454, 0, 0 | 322 |
+| | c74299c2 | 146 | **fails:** 197 bystanders moved, 1 false refusal | 1.05; 13.4 | 769, 1,447, 751 | 30 |
+| | 7915ea3b | shared | passes | 0.31; 1.16 | 461, 0, 3 | 174 |
+| `fiber-cut` without plans | b74973fa | 12 | passes | 3.2; 3.8 | 996, 6, 0 | too early |
+| `carrier-cut` | 56b4199a, c74299c2 | 2,066, 509 | **did not end** within 250 and 280 s | | | |
+| | bbf13fa1 | shared | passes | 4.7; 12.0 | 395, 1,986, 1,454 | too early |
+| `busy-links-cut` | 0066fef6 | 135 | passes | 5.4; 11.7 | 1,914, 1,973, 1,829 | too early |
+| `blackhole` | 0066fef6 | 366 | **fails:** 318 false refusals | 5.4; 14.2 | 1, 1,022, 1,990 | |
+| `covert-blackhole` | 0066fef6 | 2 | **fails:** 33 false refusals | 3.7; 8.7 | 97, 1,953, 1,825 | |
+| `fiber-cut-churn` | 0066fef6 with early flat work | 9 | passes | 0.43; 7.2 | 838, 1,616, 877 | 1 |
+
+In the failed and unfinished runs on a busy host, honest domains became a last resort 23 to 26 times. That is untraced. Those builds gave some of the parent's threads a niceness of -15, which bbf13fa1 removed.
+
+**The wrong guess was that simulated gains carry over.** The simulator counts no CPU time, while a real step of the parent takes 200 to 700 ms in a storm, and a flow needs six.
+Each rule that adds a round or a search costs more there than it saves, and nearly every wait for a grant then lasts its whole deadline. Short steps should come before any further rule.
+
 ## Wrong guesses
 
 - **The sum of all more urgent demand is a usable margin.** The narrowest link of a leg is usually an access link, with a median of 2 Mbit/s free. A third of
@@ -72,7 +96,8 @@ Now a cancelled update charges the domain that it waits for, and that limit depe
 1. **Large shortages:** see [their own entry](shortages.md).
 2. **The tail of a cut:** see [the order of rank](order-of-rank.md#open).
 3. **Ranks of standbys, and who revokes:** [the order of rank](order-of-rank.md) replaces the first two decisions above.
-4. **A deadline still cancels.** An alternative in parallel needs two holds for one flow key. `RerouteBoundTest.flowIsReroutedBesideFourFlappingDomains` and
-   `FalseRefusalTest.slowHonestRegionCausesNoRefusalBesideAFullDomain` wait for that, and blame is still charged to a region, not to the domain in it.
-5. **Plans** use the allocator for their negotiations, but keep their own order, evictions and withholding, with their pinned tests.
-6. **The work around the allocator** is still one object at a time: about 44 µs of the parent's thread for each flow, simulated.
+4. **A round's timeout still cancels its update:** see [the faults in regions](faults-in-regions.md).
+5. **Plans** keep their own order, evictions and withholding, with their pinned tests. [A replacement](plans-as-holds.md) exists, but was slower.
+6. **The work around the allocator** is still one object at a time: about 34 µs of the parent's thread for each flow, simulated.
+7. **Size.** `controller`, `routing` and `allocation` have 63,544 lines, against 54,420 in 0.4.0.
+8. **Two liars that end each hold** cost a flow its pauses between attempts. Invalidating the flow in `ActiveUpdates.interruptUpdate` when it penalizes a further domain passed 150 tests and 120 seeds, but has not had the whole suite.

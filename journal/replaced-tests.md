@@ -79,7 +79,7 @@ A model-made review of the changes since fc26c84b, by a reviewer that wrote none
 | Limit | Verdict |
 | --- | --- |
 | A revoked token of `config.json` works after file system snapshots of the gateways and a restore | The proof holds only because a restore must keep that token, as in earlier releases. Suspending it at every restore would close the gap, and require `token add` after each. |
-| A liar has its plan entries negotiated (`flowWhoseEntryALiarRejectsIsReroutedWithinOneDeadline`) | Not a limit in the strict sense: a second entry for each flow could pass the pin. But the pin asked for more than the promise, and the replacement asserts that promise, with its control. |
+| Only in [the reverted plans](plans-as-holds.md): a liar has its plan entries negotiated (`flowWhoseEntryALiarRejectsIsReroutedWithinOneDeadline`) | Not a limit in the strict sense: a second entry for each flow could pass the pin. But the pin asked for more than the promise, and the replacement asserts that promise, with its control. |
 | Fragments pass only with `allow_fragments` | Agreed: a later fragment has no port. The replacement also checks that other ports stay closed. |
 
 ### Accepted
