@@ -49,7 +49,7 @@ The simulator's last count, before the children's rows depended on the rank, was
 
 ### Later runs
 
-Single runs after [the shortages](shortages.md), [the order of rank](order-of-rank.md), [the faults in regions](faults-in-regions.md) and [the flat work](flat-work.md).
+Single runs, unless stated, after [the shortages](shortages.md), [the order of rank](order-of-rank.md), [the faults in regions](faults-in-regions.md) and [the flat work](flat-work.md).
 Times are p50 and p99 in seconds. *Late* flows fitted and were refused or pending after 2, 5 and 10 s, of at most 2,000 sampled. *Wait* is the time for which the 32 vCPUs waited for their host.
 *Shared* runs had precedence on a machine with other jobs, so their times are only indications.
 
@@ -58,6 +58,8 @@ Times are p50 and p99 in seconds. *Late* flows fitted and were refused or pendin
 | `fiber-cut` | 0066fef6 | 101 | passes | 0.43; 1.06 | 454, 0, 0 | 322 |
 | | c74299c2 | 146 | **fails:** 197 bystanders moved, 1 false refusal | 1.05; 13.4 | 769, 1,447, 751 | 30 |
 | | 7915ea3b | shared | passes | 0.31; 1.16 | 461, 0, 3 | 174 |
+| | 7915ea3b, three runs | 6 to 13 | passes | 0.38 to 0.46; 0.42 to 0.50 | 369 to 528 after 2 s | 272 to 327 |
+| | 0.4.0, alternating with them | 4, 5 and 192 | passes | 0.26 to 0.39; 0.30, 0.34 and 1.10 | 57 to 473 after 2 s | 234 to 431 |
 | `fiber-cut` without plans | b74973fa | 12 | passes | 3.2; 3.8 | 996, 6, 0 | too early |
 | `carrier-cut` | 56b4199a, c74299c2 | 2,066, 509 | **did not end** within 250 and 280 s | | | |
 | | bbf13fa1 | shared | passes | 4.7; 12.0 | 395, 1,986, 1,454 | too early |
