@@ -37,6 +37,7 @@
     <protobuf.version>4.36.2</protobuf.version>
     <!-- The JVMs that run one module's test classes, and the threads of each for classes with @Execution(CONCURRENT). -->
     <forkCount>1</forkCount>
+    <it.forkCount>${forkCount}</it.forkCount>
     <test.threadCount>1</test.threadCount>
     <junit.parameters>
       junit.jupiter.execution.parallel.enabled=true
@@ -228,6 +229,23 @@
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
+            <configuration>
+              <excludedGroups>ovs</excludedGroups>
+              <forkCount>${it.forkCount}</forkCount>
+            </configuration>
+          </execution>
+          <execution>
+            <!-- An ovs-vswitchd that stalls for three BFD intervals takes its links down, so these tests run alone. -->
+            <id>ovs</id>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+            <configuration>
+              <groups>ovs</groups>
+              <forkCount>1</forkCount>
+              <summaryFile>${project.build.directory}/failsafe-reports/ovs-summary.xml</summaryFile>
+            </configuration>
           </execution>
         </executions>
       </plugin>

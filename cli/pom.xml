@@ -35,9 +35,9 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>org.openmuc</groupId>
-      <artifactId>j60870</artifactId>
-      <version>1.5.0</version>
+      <groupId>org.apache.plc4x</groupId>
+      <artifactId>plc4j-driver-iec-60870</artifactId>
+      <version>0.12.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -106,3 +106,18 @@ a wide margin.
   the interior, and was not tried.
 - `capacityLimited` is set if any search skipped a full link, so it is true for about 90% of the retried refusals, though
   more capacity would not help all of them.
+
+## Compared with JGraphT
+
+`./mvnw -Pjmh -pl routing -am -DskipTests verify` times the search inside one domain and JGraphT 1.5.3 on the same 1,000 flows, in
+a ring with chords. It first checks that both find the same least latency. Times are microseconds per flow, on one core of a
+shared AMD EPYC machine, where they vary by up to a factor of 2.
+
+| Search | Switches | Bulkhead | JGraphT |
+| --- | ---: | ---: | ---: |
+| One path; JGraphT's bidirectional Dijkstra | 150 | 1.0 | 9.9 |
+| | 1,500 | 3.2 | 60 |
+| A link-disjoint pair; JGraphT's Suurballe | 150 | 4.2 | 330 |
+| | 1,500 | 13 | 8,400 |
+
+Bulkhead also checks capacity, but starts with cached distances to each destination, and its pair need not have the least total latency.

@@ -6,7 +6,7 @@ After the fiber cut of `wolders` without plans, 384 flows had lost their capacit
 
 A model-made prototype of bulk rounds settled 99.3% of that cut's flows in three rounds, with no inversion if evictions were unlimited, and
 1,112 after a lost carrier if they ended with round 6. It had no commit, no late answers and no liars' checks.
-[docs/allocator.md](../docs/allocator.md) describes what was built.
+[`controller.parent.allocation`](../controller/src/main/java/io/bulkhead/controller/parent/allocation/package-info.java) describes what was built.
 
 Figures marked *simulated* are single runs of `wolders` in the simulator, without plans, with message delays up to 25 ms. They count no CPU time. Their
 inversions come from a throwaway check of the switches' tables 5 s after the cut. *Real* runs are single runs on 32 cores, on a host whose speed varies by half.
@@ -102,4 +102,3 @@ Now a cancelled update charges the domain that it waits for, and that limit depe
 5. **Plans** keep their own order, evictions and withholding, with their pinned tests. [A replacement](plans-as-holds.md) exists, but was slower.
 6. **The work around the allocator** is still one object at a time: about 34 µs of the parent's thread for each flow, simulated.
 7. **Size.** `controller`, `routing` and `allocation` have 63,544 lines, against 54,420 in 0.4.0.
-8. **Two liars that end each hold** cost a flow its pauses between attempts. Invalidating the flow in `ActiveUpdates.interruptUpdate` when it penalizes a further domain passed 150 tests and 120 seeds, but has not had the whole suite.

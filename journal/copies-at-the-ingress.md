@@ -26,8 +26,17 @@ flow's own meter counts it instead (`InlineExits`).
 | A flow with many directions | Every step of the update engine assumes at most two, which commit together. |
 | One stored flow for each receiver, `ID/RECEIVER` | Chosen. `Requests` splits a put, the driver merges the entries, and the gateway joins the records. The engine, the allocator and the plans are unchanged. |
 
-An entry has one meter. A meter for each receiver would need a table for each, or the meter action of OpenFlow 1.5. The shared meter has the
-lowest rate, so no copy exceeds its reservation, and one refused receiver delays a higher bandwidth for all.
+An entry has one meter. It first had the receivers' lowest rate, so a liar that refused one receiver a higher rate throttled all.
+
+| Option | Result |
+| --- | --- |
+| The highest rate | The refused receiver's copy exceeds its reservation up to the next domain's meter. |
+| Withdraw the refused receiver's path | An honest shortage would disconnect a receiver that works. |
+| The meter action | Needs OpenFlow 1.5. |
+| One entry for each rate, the highest first, in successive tables | Chosen. A meter's drop ends only the later copies. Tables 1 to 3 give three rates, and cost nothing while all rates are equal. |
+
+A later entry matches a hash of its contents, so it is added before the active entry refers to it, and one message still moves all copies.
+A raised meter is written after the entry, from which the slower receivers have then gone.
 
 ## The destination's port
 

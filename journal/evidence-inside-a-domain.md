@@ -66,7 +66,7 @@ The machine's speed drifted. Relative to the parent, the domains need 6% more fo
 ## Healthy links down on one machine
 
 On 154a9aa8, with eight Open vSwitch labs side by side on 32 virtual cores, ten fault scenarios failed. Seven showed links down, two raised a
-`flapping` alarm after a relay was inserted into a link, and one found a flow without a path. No logs were kept. The cause is unknown.
+`flapping` alarm after a relay was inserted into a link, and one found a flow without a path. No logs were kept.
 
 | Guess | Measurement on another machine | Result |
 | --- | --- | --- |
@@ -74,5 +74,9 @@ On 154a9aa8, with eight Open vSwitch labs side by side on 32 virtual cores, ten 
 | Tokens of full size or the queues delay BFD | The nine short scenarios on fc26c84b, each on 4 cores | All pass. |
 | A starved daemon, or a bug that was fixed since | The same on 154a9aa8, each on one core (the probe flood on two), up to seven at once, at a load average of 120 to 230 | All pass. No BFD session expired in the eight whose daemon logs were kept. |
 
-Not tested: pauses of that machine's virtual cores by its host. A pause of three BFD intervals takes a link down. The next run there should keep each `ovs-vswitchd.log`,
-which has the BFD diagnostics and the long poll intervals.
+The cause appeared later, when three tests of `OvsHostsIT` lost 1.1 to 1.2 s of packets in two runs of all tests, and their `ovs-vswitchd.log` files were kept. A change of the controllers
+was the first guess, and was wrong. The daemons logged poll intervals of 1 to 3.3 s with under 20 ms of CPU time, at one instant in up to 15 daemons of three labs, and "Control Detection Time Expired" on links that no test had cut.
+`OvsDifferentialIT`, which has no controller process, saw a port go down in the same run. So the switches stalled for over three BFD intervals, despite a niceness of -10, and took healthy links down.
+Whether they waited for the machine's host or for a kernel lock is unknown. Beside them ran 84 JVMs of four labs and the simulator's 32 threads.
+
+The tests on Open vSwitch now run one class at a time, after the simulator's, and so do the four labs of `OvsHostsIT`. Their assertions, traffic and BFD interval are unchanged. A longer interval would have hidden the stalls, but it changes what a silent cut tests.

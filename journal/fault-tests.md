@@ -193,3 +193,15 @@ The first two excuses were later removed from the simulator, with their causes:
 | A switch that missed a failed move loses its old path | Roll back when the move fails, which may select a removed version again. Or decide when the switch is read. | The latter. Replaced paths are logged until the switch settles. |
 | The same, when its old active path has failed too | Found by 2 of 100,000 seeds after the first fix, which kept only the active path. | It keeps the surviving standby. |
 | A route is given up after its link was repaired | Let failure reports expire, which helps only if the parent was killed, not paused or cut off. Or probe before acting, which slows every reroute. | Neither; it remains a limit. |
+
+## Growth in a soak of 0.3.0
+
+The table shows `lab soak --minutes 50 --seed 24` with 8 domains and 1,500 flows, on 6 vCPUs of a virtual machine, with a build of 0.3.0. It had no violation. Each value is
+the highest sum over the tier's replicas in that interval, in MiB. A domain's replica takes about 50 MiB more once it has led, until it restarts.
+
+| Minutes | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Resident memory of the 4 parent replicas | 3,267 | 3,429 | 3,361 | 3,320 | 3,264 |
+| Resident memory of the 24 domain replicas | 4,683 | 4,816 | 4,866 | 4,819 | 4,923 |
+| The parent's disks | 23 | 27 | 30 | 29 | 29 |
+| The domains' disks | 9 | 11 | 11 | 10 | 10 |

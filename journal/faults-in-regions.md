@@ -2,7 +2,7 @@
 
 **Problem.** The top group charged a loss to a whole region, and the region then searched for the faulty domain again. Links, crossings, sets of
 ambiguous domains and two rounds of accusations all stood in for a domain's name. And a deadline cancelled its update, whether or not the flow had another path.
-Five tests were pinned for that. [Regions](../docs/regions.md#negotiation) and [the allocator](../docs/allocator.md#late-children) describe what was built.
+Five tests were pinned for that. [`controller.region`](../controller/src/main/java/io/bulkhead/controller/region/package-info.java) and [the allocator](../controller/src/main/java/io/bulkhead/controller/parent/allocation/package-info.java) describe what was built.
 
 **Method.** A throwaway sweep of small random networks in the simulator, each with one flow, one liar with one of seven behaviors, and a longer path around it.
 It measures the time until the first packet arrives. The fixes were developed on these networks, so the figures are not from held-out cases.
@@ -41,6 +41,12 @@ Until an update has paths, that search cannot credit its holds, and one that fai
 
 When the lab's lying region was made to ignore exclusions, a seed showed that a path through one of `exclude_domains` outlasted the region's release. Inspections now return each leg's domains.
 
+## A blackhole that the region cannot avoid
+
+A pinned test blamed the penalties that a flow loses when it is handed up. Passing those up gained nothing: the region had tried five routes through the liar, by different ports, before it refused the flow.
+It now escalates before it admits a suspect, names the suspects, and waits 0.25 s. The flow stays `installed`, since a loss may be partial or brief. That test fell from 4,490 to 610 ms.
+A liar that also drops probes leaves no impaired path to escalate, and took up to 2.2 s in nine such networks.
+
 ## The blackhole at full size
 
 One run of `wolders` `blackhole` on a very busy host had ended with 75,605 `flow_missing`. Its evidence is gone. `check-run` reports that for each flow that the final listing lacks,
@@ -49,7 +55,7 @@ only about 100 routes had been impaired before, and no honest domain became a la
 
 ## Open
 
-- A flow that its region hands up loses its penalties. One that needs a blackhole in its own region passes between the tiers, and shows `degraded`, not `refused`.
+- A flow that its region hands up after a refusal loses its penalties. One that needs a blackhole in its own region passes between the tiers, and shows `degraded`, not `refused`.
 - With four tiers, a fault between two inner regions is charged to all their domains on the route.
 - A route of 0.4.0, or an adopted one, names no domains. Its first loss is charged to the region.
 - Regions report no cuts or uplink rows.

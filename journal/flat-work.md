@@ -66,7 +66,7 @@ The switches of some domains then took up to 0.8 s for one barrier.
 
 **A sudden backlog counted against the children.** Their clock slowed with the median lag, which is known only as far as it has grown. So a backlog of 6 s counted as about 0.86 s, more than the
 timeout of a probe. In the simulator, 15 such backlogs made honest domains a last resort 12 times, and those of 10 s had flows refused for lack of a path. The existing test raised its backlog gradually.
-Now the clock runs at its least rate while most children acknowledge nothing (`OverloadTest.suddenBacklogOfTheParentRefusesNoFlowAndBlamesNoChild`).
+Now the clock runs at its least rate while most children acknowledge nothing (`OverloadTest.suddenBacklogOfTheParentRefusesNoFlowAndPenalizesNoChild`).
 
 Stopping it altogether was rejected: two liars of three children could then stop it for good. So a backlog of more than about 10 s can still fail probes; the test goes up to 9 s.
 
@@ -89,6 +89,8 @@ a region's process runs a real region. That replaced `RoutingWarmUp` and `WarmUp
 - **That G1's write barrier is costly.** Statuses and acknowledgements took as long under the parallel collector, in the simulator.
 
 ## Not built
+
+[The storm as a pipeline](parent-pipeline.md) has since tried the last three.
 
 1. **Columns.** A flow is still dozens of objects, and a negotiation allocates 16 KB. Prefetching gains at most a third of a pass, so 5 µs need flat state, or flows in shards that helpers own.
 2. **Searches outside the step,** as in 021ed14. The thread now spends a sixth to a quarter of its time in joins.

@@ -42,5 +42,5 @@ its lost entries in `corrupt/`. An *old* disk does not know that it is one, and 
 ## The three waits that remain
 
 Three pinned tests asked a group to proceed with two faulty replicas. Each now asserts the wait, and the remedy: see
-[the recorded stop](bug-stop-record-lost.md), [the silent liar](bug-liar-blocks-recovery.md), and
+[the recorded stop](bugs/bug-stop-record-lost.md), [the silent liar](bugs/bug-liar-blocks-recovery.md), and
 `RerouteBoundTest.whileParentIsDownOnlyAStandbyTakesOverAndItsReturnReroutesInTime`.

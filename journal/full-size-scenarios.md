@@ -35,7 +35,7 @@ One run each, on builds from 70c3a093 to 0f274ed0, unless the row has several. T
 | `phantom-ports` | pass | | 0 | 25 |
 | `steady` | pass | | 0 | 81 |
 
-The times of the two blackholes end when a transit flow has moved or is refused. None of the failures is traced, apart from the [false refusals](bug-retry-backlog.md).
+The times of the two blackholes end when a transit flow has moved or is refused. None of the failures is traced, apart from the [false refusals](bugs/bug-retry-backlog.md).
 The `blackhole` run without a result kept 25 cores busy until its timeout, and left no output. A fourth run (wait 1) passed the checker.
 
 Three further runs were on busy hosts:

@@ -2,7 +2,7 @@
 
 **Problem.** Flows could reserve all of a link, so each flow's meter had to leave room for its own labels, and passed 225/256 (87.9%) of `bandwidth_kbps`.
 That still ignored Ethernet's 24 bytes for each frame: conforming frames below 232 bytes overloaded a full link, and so did unpadded frames on virtual links.
-Strict priority on a link that may be 100% busy has no delay bound. Six pinned tests had this cause. [Earlier attempts](bug-conforming-flows-lose-packets.md) all kept that admission rule, and [failed](bug-unpadded-frames.md).
+Strict priority on a link that may be 100% busy has no delay bound. Six pinned tests had this cause. [Earlier attempts](bugs/bug-conforming-flows-lose-packets.md) all kept that admission rule, and [failed](bugs/bug-unpadded-frames.md).
 
 **Rule.** A flow's meter has exactly its bandwidth. A link has `reservable_mbps`, by default 60% of its line rate. The design and its arithmetic come from a model-made review.
 

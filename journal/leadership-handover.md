@@ -16,7 +16,7 @@ Only the last was built. The others were rejected by argument.
 | The leader pings one switch a tick, and surveys the followers | 10 echoes a second for each domain. A slow peer fails the followers' pings too. |
 
 The score is one number, because "better in some respect" cycles between a replica with the switches and one with the parent.
-[Replication](../docs/replication.md#handover) has the times on separate machines.
+[The last section](#on-eight-machines) has the times on separate machines.
 
 ## What went wrong
 
@@ -29,3 +29,19 @@ The score is one number, because "better in some respect" cycles between a repli
 - In 2 of 33 handovers between machines, the former leader won the next term, which cost a second. It had become a follower without a live leader,
   and had the lowest ID. It now counts its successor as the live leader; 0 of 42 then repeated. The first test of this passed without the fix,
   because it delayed the reply to the handover as much as the request for a vote.
+
+## On eight machines
+
+Measured with a build of 0.3.0 on eight virtual machines: each parent replica on 2 cores, the software switches on 4, and one replica of each of 8 domains on each of
+three machines with 4 cores, with 1,500 flows and 40 changes a second. One of those three was cut off for 4 s at a time. Times run from the last
+datagram that crossed the partition.
+
+| Lost traffic | Handovers | Successor elected | Its controller built, at worst |
+| --- | --- | --- | --- |
+| With the switches | 6 | 0.76 to 0.84 s | 0.91 s |
+| With the parent | 5 | 0.84 to 0.98 s | 1.04 s |
+| Only towards the switches | 15 | 0.75 to 0.91 s | 1.56 s |
+| Only towards the parent | 16 | 1.05 to 1.35 s | 1.68 s |
+
+A loss only towards the parent takes longer, because any message that still arrives from it counts as an answer. From a switch, only a reply
+or 20 asynchronous messages do.

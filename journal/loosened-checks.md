@@ -11,7 +11,7 @@ Each allowance with a count was switched off for 5,000 seeds, 1,500 of them with
 | `degraded` for ever, after any failure on the path | 6 | All six cleared, five within 120 s and one within 700 s: it takes 512 packets. The check now waits for that, and then requires `ok`. |
 | Any domain may shut a path on the clock of the ingress's domain | 0 | Removed. It excused a late removal of a repaired route. `RepairedPathTest` pins the 0.9 s that the check still allows. |
 | A flow "in preparation" may hold any link's capacity for ever | 0 | It now explains only a reservation, and no longer the refusal of a flow that could avoid the liar. |
-| `deleted` while a fenced switch has the entry | not measured | It hid [a fault](bug-early-deleted.md), and was removed with its fix. In its place, a delete may stay pending while its ingress switch has no power. |
+| `deleted` while a fenced switch has the entry | not measured | It hid [a fault](bugs/bug-early-deleted.md), and was removed with its fix. In its place, a delete may stay pending while its ingress switch has no power. |
 | Outages while the ingress switch has no power | 0 | Kept: such a path is really down. |
 
 `PlanContainmentTest` allows 1,300 ms for one deadline of 1 s. The cases take at most 1,220 ms, which includes the reroute itself, so the limit hides no second deadline.
@@ -21,7 +21,7 @@ The wait in `IngressTest` is the interval of the report that it then checks, wit
 
 | Test | Finding | Result |
 | --- | --- | --- |
-| `NetworkUpdateTest.refusalAfterTheCheckIsRolledBack` | It no longer drained between the check and the change, and [such a drain was lost](bug-drain-ended-by-network-change.md). | Fixed, with a test of that case. |
+| `NetworkUpdateTest.refusalAfterTheCheckIsRolledBack` | It no longer drained between the check and the change, and [such a drain was lost](bugs/bug-drain-ended-by-network-change.md). | Fixed, with a test of that case. |
 | `QueueAndMeterTest.floodOfShortestFrames…` | It allowed 3 kbit/s above the reservation, and up to six times the real burst. | The rate's earlier limit is back, and expected to fail. The bursts have literal limits. |
 | `BehaviorTest.labelFloodExceedsReservationOnlyWithoutMeters` | It took its limit from the formula under test. | A literal limit. |
 
@@ -36,7 +36,7 @@ Another model that wrote none of the changes read those of the checkers again.
 | The judge's refusals | It excused every pinned flow that had once had a path, and counted former members of a diversity group. | It searches a pinned flow's former paths, and counts only present members. `RelatedFlowsTest` shows both. |
 | The simulator's pending deletes | The ingress of any past revision excused one. | Only that of the last installed revision, or a later one, does. |
 | The rate of a flood | The earlier limit was back for one of four cases. | The expected-to-fail test has all of them. |
-| A hop's burst | It grew from 17, 257 and 474 kbit to 60, 607 and 2,471, so that [conforming flows](bug-conforming-flows-lose-packets.md) lose nothing. A neighbour can use it to delay its class. | An open breach of containment: `QueueAndMeterTest.burstOfANeighbourIsShort` has the earlier limits, and is expected to fail. |
+| A hop's burst | It grew from 17, 257 and 474 kbit to 60, 607 and 2,471, so that [conforming flows](bugs/bug-conforming-flows-lose-packets.md) lose nothing. A neighbour can use it to delay its class. | An open breach of containment: `QueueAndMeterTest.burstOfANeighbourIsShort` has the earlier limits, and is expected to fail. |
 
 ## A third review
 
@@ -60,14 +60,14 @@ A model-made review of a8659207 to 6ecb48e6, by a model that wrote none of the c
 
 | Promise | Change |
 | --- | --- |
-| Deleted flows are kept for the latest 100,000 deletes. | Only as many as a lower flow limit: [the heap](bug-deleted-flows-exhaust-heap.md). |
-| A leader omits steps for up to 60 ms. | Up to 2 s: [the overloaded parent](bug-overloaded-parent-stalls.md). `docs/security.md` and `docs/agreement.md` now give that figure. |
-| A plan covers diverse flows. | Not up to 1,024 entries [behind a more urgent flow](bug-plan-overtakes-urgent-flow.md). The exception for flows that [give up their surviving path](bug-plan-moves-survivor.md) was undone. |
-| `no_path` means that no path joins the endpoints. | It includes [an unresponsive switch](bug-hung-switch-refused-as-no-path.md). Only the text changed; `docs/routing.md` already said "no usable path". |
+| Deleted flows are kept for the latest 100,000 deletes. | Only as many as a lower flow limit: [the heap](bugs/bug-deleted-flows-exhaust-heap.md). |
+| A leader omits steps for up to 60 ms. | Up to 2 s: [the overloaded parent](bugs/bug-overloaded-parent-stalls.md). `docs/security.md` and `docs/agreement.md` now give that figure. |
+| A plan covers diverse flows. | Not up to 1,024 entries [behind a more urgent flow](bugs/bug-plan-overtakes-urgent-flow.md). The exception for flows that [give up their surviving path](bugs/bug-plan-moves-survivor.md) was undone. |
+| `no_path` means that no path joins the endpoints. | It includes [an unresponsive switch](bugs/bug-hung-switch-refused-as-no-path.md). Only the text changed; `docs/routing.md` already said "no usable path". |
 | A full link never blocks the move of a flow that has a reservation on it. | `docs/domain-controller.md` now states the exception for stale paths. It remains a pinned bug. |
 
 **Open limits that had no row** in the README now have one. They come from reading the journal, were not reproduced, and have no test yet.
-The bound of [32 searches](bug-full-label-table-refusal.md) got none, since no network is known to exceed it.
+The bound of [32 searches](bugs/bug-full-label-table-refusal.md) got none, since no network is known to exceed it.
 
 ## A fourth review
 
@@ -78,7 +78,7 @@ A model-made review of d2027696 to 1f61cd71, by a model that wrote none of the c
 | `InteriorVerificationTest.flowsStayOnADisconnectedSwitchWithoutALoopbackEntry` | Its set-up moved to a helper, with the same table, label and order. One `assertThat` there became a `checkState` of the same condition, which still fails the test. |
 | `LiarReleaseTest.deniedPathForwardsUntilItsReplacement` | The same network, samples and 5 s, and still no outage. The new delay of the transit domain's reports is 0 ms in this case. |
 | `RefusalRetryTest`, `RandomConditions` | They pass the new setting `maxWithheldEntryCount` as 1,024, the former constant. No random draw was added. |
-| `LiarRecoveryTest.overbookLink` | It only gained lines, but they change the timing of two tests that had [failed in their set-up](bug-nested-region-timeout.md). The liar now replies once it has both Reserves. The link is still overbooked by the same flows within the same 200 ms, and the assertions are the same. |
-| `ParentWarmUpTest` | Unchanged. It passes again because the product's warm-up now [withholds no entry](bug-plan-overtakes-urgent-flow.md), so the warm-up does not exercise a withholding. |
+| `LiarRecoveryTest.overbookLink` | It only gained lines, but they change the timing of two tests that had [failed in their set-up](bugs/bug-nested-region-timeout.md). The liar now replies once it has both Reserves. The link is still overbooked by the same flows within the same 200 ms, and the assertions are the same. |
+| `ParentWarmUpTest` | Unchanged. It passes again because the product's warm-up now [withholds no entry](bugs/bug-plan-overtakes-urgent-flow.md), so the warm-up does not exercise a withholding. |
 
 The other test files only gained cases and their helpers.

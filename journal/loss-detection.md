@@ -3,7 +3,7 @@
 The first detector read all counters in rounds, and assumed that a count was as new as its read. With counters that refresh once a
 second it failed healthy routes. Its guards were global: a storm slowed the rounds, and losses in several places were taken for
 overload, so one domain could hide another's. It ignored any loss below one packet in eight.
-[Security](../docs/security.md#packet-counters) describes what replaced it.
+[`controller.parent.detection`](../controller/src/main/java/io/bulkhead/controller/parent/detection/package-info.java) describes what replaced it.
 
 ## The age of a counter
 
@@ -101,7 +101,7 @@ One delivering witness blocks an exclusion, and four kinds of false delivery did
 Each time, the fallback then impaired all of the carrier's routes. Moving them made the round trip 300 ms and more, which delayed the proof further.
 
 In successive single runs of the two scenarios with a fiber cut, the flows were out of the blackhole after 3.1, 7.3, 3.1, 4.1 and 2.0 s at p99.
-Other changes also shortened the activation meanwhile. [Performance](../docs/performance.md#other-cases) has the latest runs.
+Other changes also shortened the activation meanwhile. [Performance](../docs/performance.md) has the latest runs.
 
 ### No fault
 
@@ -120,3 +120,16 @@ A region that excluded a domain on its parent's accusation left that domain's ro
 On `regions`, `fiber-cut-blackhole` now moves or refuses the transit flows in 2.3 to 2.7 s at p99, in three runs on one machine of 8 vCPUs.
 The last flow is out of the blackhole after 1.3 to 1.7 s. In the simulator, a liar with false costs is left within 1 s. With true costs, and too few busy routes to
 tell it from a neighbour, some flows stay for 2 to 7 s and more.
+
+## The end of an outage
+
+On real processes, flows kept `packet_loss` for over 60 s after an emptied switch was repaired. A sweep in the simulator over the switch, the duration of the outage and the packet rate found three causes.
+
+| Cause | Before | Change | After |
+| --- | --- | --- | --- |
+| A route that delivered again needed 512 packets without loss, to rule out a loss of 1%. | 49 s at 10 packets a second | The first time, 32 are enough if a quarter of the packets were lost. | 4 s |
+| A measurement ends when data arrives, so its last reading had a packet in flight, which cancels 512 others. | over 120 s at 2 packets a second | The best reading of the measurement counts. | under 10 s |
+| A link's verdict lasted 60 s after any loss. | 62 s | The first verdict ends after three steady samples, if nothing arrived during the loss. | 9 to 14 s |
+
+A steady loss, and a repeated outage, keep the long conditions. So does a flow of one packet a second whose data was dropped while the probes passed, since those make its loss look light.
+The run on real processes was not repeated.

@@ -57,7 +57,7 @@ The scripted tests passed, and then about 7% of the biased three-tier seeds fail
 their disks. Eight rounds of fixes followed, two of which made it worse. The recurring error was identity: a flow can be known by its key, a provisional
 key or its match, and a deleted flow shares the match with its successor.
 
-The scenario saved new backups after a liar's release, until [regions recovered operators' decisions](bug-lost-decisions.md).
+The scenario saved new backups after a liar's release, until [regions recovered operators' decisions](bugs/bug-lost-decisions.md).
 
 A later model-made review traced the seeds that still failed. Each cause has a test in `RegionRecoveryTest` that failed before the change.
 

@@ -9,7 +9,7 @@ Open vSwitch checks only the chain. `OvsAuthorityIT` shows a switch with the fil
 | It certifies only the replicas, for their existing keys | Chosen. The migration copies one public file to each replica and each switch. |
 
 The second certificate has the serial number of the first, so the software switch still honours the network's revocation list.
-Open vSwitch has no such list, so revoking a replica replaces the authority. At first `revoke-superseded` did not, which was [a bug](bug-superseded-certificates.md).
+Open vSwitch has no such list, so revoking a replica replaces the authority. At first `revoke-superseded` did not, which was [a bug](bugs/bug-superseded-certificates.md).
 
 A bundle of both authorities during the migration proved unnecessary: open connections stay, and `OvsHostsIT` loses no packet.
 

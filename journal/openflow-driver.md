@@ -52,7 +52,7 @@ The first rule called a switch unavailable when it was 1 s behind another one, o
 2 s. On an overloaded machine it fired for healthy switches, and domains routed around them. Now a switch must be 3 s
 behind another, which is asked for an echo only then; a delay common to all never counts. Idle echoes went to 10 s
 (30 s on followers) and ticks from 100 to 500 ms. The cost: a switch that hangs with its connection open delays its
-domain's confirmations by 3 to 4 s. [A narrower rule](bug-hung-switch-delays-reroute.md) has since shortened that.
+domain's confirmations by 3 to 4 s. [A narrower rule](bugs/bug-hung-switch-delays-reroute.md) has since shortened that.
 
 ## Open vSwitch in the lab
 

@@ -40,11 +40,38 @@ in another such run, but nothing had been committed 2 s after its cut. The last 
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
-| The rank of a disconnected flow's pair | The standby's, with one path as the fallback | Always two updates: 11% more of them, and on real processes the second starts after the deadline. A rank for each side of a hold: the parent's search would need two ledgers. Priority alone: it breaks the design's order. |
+| The rank of a disconnected flow's pair | At first the standby's, with one path as the fallback. Now [always two updates](#two-updates). | A rank for each side of a hold: the parent's search would need two ledgers. Priority alone: it breaks the design's order. |
 | Who ends a displaced hold? | The child. The race with the grant is closed by reporting the loss before the acknowledgement. | Overbooking with named victims: each claimant must name the victims of all earlier ones. |
 | Stale free bandwidths | The child reports the values that more urgent holds have lowered. | A clearance by the child costs every flow a round. |
 | A child that keeps ending holds | Each loss costs it the repeated round, and at least a sixteenth of a deadline. | The time since the first loss: it includes the parent's queues, and blamed honest domains for thousands of flows of a lost carrier. |
 | Refused local flows | The parent retries them, and the domain only without a session. | A second watch of full links in the domain |
+
+## Two updates
+
+A trace of every flow showed what the grants waited for. A pair that was held at its standby's rank lost its holds, took one path, and then sought its standby, long after
+its rank's turn. That displaced lower ranks again, and all of it counted as unresolved. Now a disconnected flow always takes one path first, and a demand has one rank.
+
+Single simulated runs of the fiber cut without plans, with a model of the switches. The parent's clock is charged 6 µs for each round, 7 for each path, 4 for each search and 0.5 for each node,
+or about 1.05 s in all. The domains take no time. An audit with a heuristic pair search counts the inversions after 2 s. Other code changed between the rows, most of all the size of a step.
+
+| Build | Rounds | p99, ms | Inversions (disconnected) |
+| --- | ---: | ---: | ---: |
+| Pairs at the standby's rank | 63,000 | about 1,900 | not counted |
+| The same, and no grant waits | 49,300 | about 1,400, apart from the refusals | 302 (10), after 3 s |
+| The same, and the margin divided by 16 | 51,500 | 1,668 | 112 (1) |
+| Two updates, with the whole margin | 51,900 | 1,447 | 43 (0) |
+| Also searches beside the steps, and scans of the refusals every 25 ms, whose retries counted as unresolved | 53,100 | 1,637 | 63 (0) |
+| Retries count no more, and wait behind a long queue; 2,048 starts in a step (kept) | 54,100 | 1,447 | 69 (0) |
+
+No flow that fitted was refused after 2 s in the last row. **Its inversions miss the goal of 40.** It installs 117,868 flows, 99.8% of the flat solver's.
+
+**On real processes no gain at p99 is shown.** In one run with a p99 of 4.1 s, each phase took 0.4 to 0.6 s. Disconnected flows of priority 6 had their first path after 1.3 s
+in the median. But the standbys of disconnected flows were the last of all, up to 0.3 s after the others. Contention has expired by then, so the order of such a slow cut is that of the queue alone.
+
+**The slowest flow, at 14 s, waits for a delete.** In that run, 22 of about 1,850 refused flows were installed between 5 and 15 s after the cut, while the scenario's requests freed capacity.
+The checker stops a refused flow's timer only if it is refused, and has no witness, 2 s after the cut. These were not yet refused then. So that figure falls only with a storm that ends within 2 s.
+
+A smaller margin was rejected: it breaks the order on the few links that the retries of urgent flows converge on, and still left most of the wait.
 
 ## Wrong guesses
 
@@ -60,12 +87,15 @@ A model-made review combined the messages in `CombinedLieTest`. The figures are 
 | The lie | ms | State |
 | --- | ---: | --- |
 | A rejection after 680 ms, with no free bandwidth. The value outlived its domain, and delayed the grant of a path that avoids it. | 1,475 | Fixed: 720 |
-| Legs after 680 ms, with no free bandwidth. The wait for the grant is limited by itself, not by what is left of the deadline. | 1,475 | Pinned |
-| No free bandwidth, the hold's end after 700 ms, and then no answer. The wait is charged only at a grant. | 1,750 | Pinned |
-| In a region, three ended holds of 240 ms, and then no answer, or no hops. Without the ended holds it takes 555 and 1,130 ms, and without the region 1,045 and 1,090. | 1,680, 2,050 | Pinned |
-| Two liars that end each hold after 5 ms. The flow paused between its attempts. | 3,285 | Pinned |
+| Legs after 680 ms, with no free bandwidth. The wait for the grant is limited by itself, not by what is left of the deadline. | 1,475 | Fixed: see below |
+| No free bandwidth, the hold's end after 700 ms, and then no answer. The wait is charged only at a grant. | 1,750 | Fixed: see below |
+| In a region, three ended holds of 240 ms, and then no answer, or no hops. Without the ended holds it takes 555 and 1,130 ms, and without the region 1,045 and 1,090. | 1,680, 2,050 | Fixed: see below |
+| Two liars that end each hold after 5 ms. The flow paused between its attempts. | 3,285 | Fixed: see below |
 
-A domain's time is kept in several accounts: the update's penalties, the demand's lost times, the wait for the grant, and each of these again in a region. One account for each flow and domain should close the pinned cases.
+A domain's time was kept in several accounts: the update's penalties, the demand's lost times, the wait for the grant, and each of these again in a region. `Demand.chargeDomain` replaces them.
+An interrupted update passes its account to the flow's history, and a flow does not pause if its next attempt avoids a further domain. All cases now meet their bounds.
+
+A region limits the account only of a request that has lost capacity. A limit for all would refuse, again and again, a flow that needs several rounds with a slow honest domain. That variant was not built.
 
 ## Open
 

@@ -44,6 +44,22 @@ Eight more failed on a flow's latency status. The two of them that were traced c
 On real processes on four shared cores, 8,000 flows had a backup of 2,000, and every other group lost its disks. With two and with three tiers, 6,000 orphans were listed 13 s and 19 s after the restore began.
 An import took 3,000 over in 3 s and 6 s, and the others were discarded in about 1 s. The four sampled flows lost no packet. Each figure is from one run.
 
+## A deleted flow and its successor
+
+Two seeds with four tiers, which no longer replayed, had shown a lost flow and a stalled recovery. `ReplacedFlowSweepTest` draws that situation: a flow is deleted and put again, a region returns to disks that list the
+predecessor, and its domain and its outer region lose theirs at random. **57 of 360 runs failed,** 55 of them by removing the successor or its hops, some with an intact outer region. So random seeds had understated it by far.
+
+The rule that was missing: a match never identifies a flow for a group whose log may be old. Only its parent, or a path's version, does.
+
+| Change, cumulative | Failures |
+| --- | --- |
+| A deleted flow owns an entry without a key only by its path or by the parent's assignment. | 35 of 360 |
+| A region assigns no flow that still awaits its own assignment. Of two listed flows with one match, it relays the first. | 12 of 360 |
+| The other one stays too, and an unconfirmed key without paths is never assigned by its match. | 1 of 360; 6 of 1,560 |
+| Hops stay while an unsurveyed flow starts at an unread switch. The entry with paths stands for its match, and only such an entry's key becomes a former key. | 0 of 1,560 |
+
+The second row at first removed the other flow, which was a guess again: it can be the true one.
+
 ## What remains
 
 - A deleted flow returns with an old log, since no switch has a trace of a delete. The alarm says so.
@@ -51,7 +67,3 @@ An import took 3,000 over in 3 s and 6 s, and the others were discarded in about
 - With old disks in the domain too, a lost change of a local flow's latency bound leaves no trace in its entry, and is undone.
 - A label collision is tested only with a forged survey. One that a failure hits within the move can take the orphan's path.
 - A pinned flow cannot regain a path that was lost before its domain lost its disks: no store has the links, and no switch the entries.
-- **A deleted key takes its successor's entry** (one seed with four tiers, which no longer replays). The inner region had old disks and the outer one empty disks, and the ingress switch was disconnected.
-  When it returned, the inner region assigned the successor's entry to the deleted key of its old log, and removed it.
-- **Two nested regions stall** (seed 320, four tiers, at 0066fef6, in a private variant that lets a region send its Hello before any child has a session). The inner one lists a deleted predecessor without paths. The top group
-  assigns that entry to the successor, whose former key it becomes, so the outer region surveys for good. `InheritedFlows.assignFlow` should take no former key from an entry without paths; that is untested.

@@ -24,7 +24,7 @@ was proven to deliver nothing. Stalls of 2 s sufficed when they followed each ot
 | A longer timeout | Any constant is exceeded by some stall, and delays every blackhole. |
 | Only an overtaking probe or the class's timeout counts as loss, as the study proposed | A blackhole that drops probes would be excluded after 3.75 s, not 1 s, and its flows would have left with the evidence. The class's timeout also removed the paths above. |
 | No timeout ever shuts a route | A dead route would hold its capacity for good. |
-| Grade the evidence (chosen) | [Security](../docs/security.md#packet-counters) has the table. A timeout moves flows, and has those without a better path refused while they keep their entries. Only a probe, or pings in the route's order together with the class's timeout, shut a route. |
+| Grade the evidence (chosen) | [`controller.parent.detection`](../controller/src/main/java/io/bulkhead/controller/parent/detection/package-info.java) has the rules. A timeout moves flows, and has those without a better path refused while they keep their entries. Only a probe, or pings in the route's order together with the class's timeout, shut a route. |
 
 This deleted the report of a saturated link, which existed only to keep a timeout from shutting a route.
 
@@ -53,6 +53,52 @@ Letting the leader report its execution backlog was rejected, since a lying lead
 
 With a cut, two isolated domains and a change of leader, the slowest bystanders took 3.8 s before and 4.2 s after, in one run each. Neither log shows an activation, and the second run preceded the fix for those. Of that time, the change of leader took 1.1 s, confirming the late reports 1.1 s,
 and the end of the isolated sessions 0.3 s more; the rest was negotiation on saturated cores. On starved cores the change of leader alone took 5 s.
+
+## A starved host
+
+A run of c74299c2 on a busy host moved 197 bystanders, and its logs were not kept. Later full-size runs on a machine that was full before the cut, and five runs of 10 domains
+whose processes shared one core with busy loops, showed the first two mechanisms below. That either caused the 197 moves is an inference.
+
+| Mechanism | Evidence | Fix |
+| --- | --- | --- |
+| Domain leaders handed over for no reason. Each new leader read all tables, and the parent rewrote the health of its flows, which added to the load. | 87 to 140 handovers in each full-size run, nearly all with "reaches 0 switches". A switch thread took seconds for one pass over its connections. | A follower's answer to a ping of an *earlier* survey counted as new. Now only the present survey's pings count, and two surveys must agree. The next run had 12, all before the parent had started. |
+| A packet that waited in every domain was overdue after 2.5 s in all, so its route was impaired and its flows moved. | One run impaired 6 routes and held overdue packets against a carrier. `OverloadTest.starvedHostOfAllSwitchesMovesNoFlow` failed for stalls of up to 1.5 s and more. | The timeout grows with the median child's delay of counter reads, for each domain on the route. A minority cannot raise that. |
+| A slow source sent a new route's first probe late. The parent failed the route, blamed the neighbour too, and tried again, which kept the source overloaded. | On 15 machines with up to half of their CPU time stolen, 2,010 log lines of lost first probes, nearly all at one source, and a load that never settled. `OverloadTest.slowEndDomainCostsANewFlowOnlyTime` failed. | A probe is lost only once its source has acknowledged it, and its destination a later command, or after 6 s. It is repeated only after that acknowledgement. That cluster run was not repeated. |
+
+Wrong guesses:
+
+- **The second survey alone** left 27 handovers in a run, since it too accepted the answers to older pings.
+- **The children's clock for overdue packets.** It follows acknowledgements, and those of heartbeats need no switch.
+- **Packets of "bystanders" without a rule, just before a cut.** Their flows were affected. The packets had waited 200 to 460 ms in a starved switch thread, and met a route that had been shut since.
+
+A domain whose switches alone stall for over 2.5 s still loses its flows, make-before-break, since a blackhole looks the same. Domains still become a last resort for 3 s on a starved host, 0 to 26 times in a run.
+That moves no flow. The two runs of a lost carrier that did not end were not repeated.
+
+## A domain with a backlog
+
+The children's clock excuses only what most children share. One saturated domain still had its flows refused after 1.5 s, and from 3 s each round was cancelled and sent again, to the end of the same queue.
+So a lasting lag of 3 s at an endpoint, or of 1 s in a transit domain without an alternative, installed nothing, and the retries kept up the lag. `LaggingDomainTest` reproduces both.
+
+| Option | Verdict |
+| --- | --- |
+| A longer timeout | Some lag exceeds any constant, and a paused domain's flows would wait as long for their refusal. |
+| Count the time since the last acknowledgement | A saturated domain acknowledges in bursts, seconds apart. |
+| Count only silence, while the domain has not reached the round's commands (chosen) | A busy domain reports every 150 ms. One that acknowledges and withholds the answer gains nothing. |
+
+A liar can thus keep the flows that end in it `pending` for up to 10 s in each round, after which its session ends. A flow that needs a lagging transit domain is still refused after one deadline, and its retry waits.
+Regions keep their fixed timeouts. The wait for a commit, and the timeout of an operator's move, had used real time; they now use the children's clock.
+
+Three more wrong answers appeared only on slow machines:
+
+| Symptom | Cause | Test |
+| --- | --- | --- |
+| `OrphanIT` once had two imported orphans refused. | The takeover restarts the region's session, and then its domain's. The logs show 1.4 s for both, and after 1 s a pending flow was refused because its region omitted a domain. The reason was not kept, so that this check fired is an inference from the simulator. | `OrphanTest.slowTakeoverRefusesNoFlow` |
+| 80 flows showed `no_path` on an intact network, while a new leader's switches did not reply. | The search for a better reason assumed that silent switches answer, but left their boundary links unconfirmed. It also ignored a link that the flow avoided after a lost probe. | `RefusalReasonTest`, `UnreportedFaultTest` |
+| Seven full-size runs logged a loss of state at their first start. | A handover came between the reading of a switch's generation and the role request, so the successor took the switch for a restarted one. | `FirstStartTest` |
+
+**The storm's 2 removed paths** were not healthy when their removal was decided. Their link was cut at 125.0 s and repaired at 129.0 s. The source domain failed the routes at 126.5 s, and the switches
+lost the entries at 131.8 s, while several of that domain's switches did not reply. That is the [removal in flight](bugs/bug-repaired-path-shut.md), lengthened by the stall.
+**Its 58 refused flows** were a reoptimization that the end of the run cut short: the count was still falling, from 365, and two false failovers had each taken a domain away for 7 to 9 s.
 
 ## Not traced
 

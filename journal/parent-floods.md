@@ -1,6 +1,6 @@
 # Charging the parent's costs to their cause
 
-[Agreement](../docs/agreement.md#floods-and-overload) has the resulting limits.
+[`agreement`](../agreement/src/main/java/io/bulkhead/agreement/package-info.java) describes the result.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Restarts and restores of the parent without an operator
 
-[Agreement](../docs/agreement.md#recovery) describes the result.
+[`agreement`](../agreement/src/main/java/io/bulkhead/agreement/package-info.java) describes the result.
 
 ## An orderly restart beside a lost replica
 

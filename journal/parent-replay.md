@@ -1,7 +1,7 @@
 # Running the parent's controller on every replica
 
 [byzantine-parent.md](byzantine-parent.md) covers the protocol that orders the inputs. This entry covers the controller's
-side, its peers, and what they cost. [Replay](../docs/replay.md) describes the result.
+side, its peers, and what they cost. [`replay`](../replay/src/main/java/io/bulkhead/replay/package-info.java) describes the result.
 
 ## The searches
 

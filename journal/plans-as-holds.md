@@ -40,6 +40,31 @@ Single runs of the cut on a shared machine, where the cluster got about 20 cores
 
 Simulated, the final code has 54 inversions (2 disconnected), and 15 late refusals after 2 s. With the limit, a plan lacks more flows at the cut: 126.
 
+## A second attempt
+
+The commit was applied again, and timed on an otherwise idle machine with 32 vCPUs. **It keeps the order, but is slower, so it stays out.** These are single runs of the planned fiber cut, and all passed the independent checker.
+*Wait* is the time for which the vCPUs waited for their host.
+
+| Build | Wait, s | p50; p99, ms | Inversions | Flows that fit and are refused or pending after 2 s |
+| --- | ---: | --- | ---: | ---: |
+| The product, 4c0d5159 | busy | 498; 539 | 310 | 380 |
+| d3ab0526 again, two runs | quiet | 561; 2,192 and 516; 2,284 | 2 and 16 | 439 and 414 |
+| The product, 1cdbdb2e | 39 | 378; 419 | 309 | 298 |
+| d3ab0526 with the two changes below | 143 | 574; 1,076 | 34 | 642 |
+| The same | 6 | 483; 611 | 29 | 689 |
+
+The lab's own judge reported 34 violations in the last run. They were not traced.
+
+In the first runs, over 1% of the flows were left to the engine. Simulated, the plan never came to rest, even without requests: its refusals were retried, took slivers of capacity, and lost them again.
+
+| Change | Effect, simulated without requests |
+| --- | --- |
+| `PlanDemands` retries 8 refusals at a time (12 in the real runs), and the others keep their results meanwhile | 250 rounds a second instead of 1,400. 279 flows were left to the engine instead of 432. |
+| No grant waits for the retry of a planned refusal | Not measured alone |
+| Rejected: one order for each rank, without the narrowest first | 300 flows were left, and 160 more were refused. |
+
+What stands in the way: its median is 100 ms slower, which was not profiled, and the flows that it leaves need about 2 s on real processes. The product's plans have the second problem too.
+
 ## Wrong guesses
 
 - **A plan lacks about five flows, so the grant rule contests few entries.** It lacks 50 to 80. Each real change on a full link displaces an entry, which displaces others, and a wide one

@@ -32,7 +32,7 @@ Deployed heaps are pre-touched. Of the live data, the stored replies grew for th
 | --- | --- |
 | Pre-touch the soak's heaps | Flat from the start, but it would hide any leak smaller than the heap. |
 | Force collections with `jcmd` | Not tried in the lab: attaching to a paused or starting process is unsafe. |
-| Collect old generations early, in soaks only | Chosen. A parent stops at about 920 MiB. [Failure model](../docs/failure-model.md#growth) has the run. |
+| Collect old generations early, in soaks only | Chosen. A parent stops at about 920 MiB. [The fault tests](fault-tests.md#growth-in-a-soak-of-030) has the run. |
 
 In seed 21 a rebooted switch got a flow's standby and active entries back in the same microsecond. The judge looked up when the path was last complete,
 found the second line, and took the first for a new break. The first fix, to skip repeated states, rested on a wrong diagnosis and was replaced.

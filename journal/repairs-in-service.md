@@ -8,8 +8,9 @@ drained, so its replacement needed the deletion of those flows.
 | Datapath ID | It identifies a connection and no rule, so the new switch is synchronized like one that has restarted. Taking another switch's ID stays refused, since that switch would get the wrong rules. |
 | Latency, SRLGs | The controllers are rebuilt as for any change. Legs are inspected again, and a flow that breaks its rules moves, make before break. A domain checks the flows that it placed itself. |
 
-An inspection only raises what a path has recorded. Accepting a lower value would let a liar clear its own record, so an improvement shows after
-the flow's next move.
+An inspection first only raised what a path had recorded, for fear that a liar could clear its own record. But a liar could have claimed the lower
+value at the start, and the contract's floor bounds both. The real obstacle was that an absent child's leg counts as empty. Replies now say that they are
+complete, and only then replace the record. A path that was found invalid stays invalid.
 
 ## Switchover
 

@@ -30,7 +30,7 @@ A region without its parent frees a failed transit route on the same trigger, an
 
 ## Open: a path that is shut after its repair
 
-`RepairedPathTest` stays pinned. No design can promise that for every path ([proof](bug-repaired-path-shut.md)): if another flow needs the capacity, the entries must go, and the repair can happen while their removal is on its way.
+`RepairedPathTest` stays pinned. No design can promise that for every path ([proof](bugs/bug-repaired-path-shut.md)): if another flow needs the capacity, the entries must go, and the repair can happen while their removal is on its way.
 The pinned case has no such flow, so it is no limit. It needs the deferral above for every flow's last path, in the parent and at the ingress. In a large cut, the first searches would then see the failed paths' capacity
 as taken, and choose longer paths or need another round. A deferral only for small failures would avoid that. It was not built.
 

@@ -59,6 +59,73 @@ The order gives every disconnected flow one path before any standby. After the l
 
 The other three let a standby take the capacity of a more urgent one, and the last did so for 1,081 pairs of the fiber cut too. None ran on real processes, and neither did the limit on expired refusals.
 
+## Stale ledgers
+
+Searches beside the parent's steps run thousands at a time, on one copy of the ledger. In a shortage they all choose the same last capacity. Single simulated runs of the carrier cut,
+with the [costs of the fiber cut's trace](order-of-rank.md#two-updates), 2.5 s after the cut:
+
+| Searches at a time | Searches | Rounds | Failed admissions | p99, ms |
+| --- | ---: | ---: | ---: | ---: |
+| Up to 6,144 | 206,000 | 98,300 | 40,000 | 2,072 |
+| 512, once 128 demands have recently lost capacity | 169,000 | 87,600 | 20,000 | 1,815 |
+| 96 in that case | 155,000 | 84,100 | 11,000 | 1,679 |
+
+The product has 192, so that a block is still worth a thread's wake-up. That value was not measured, and has not run on real processes.
+A real run of the first row, on a busy host, failed the checker with one false refusal. Its p99 was 15.8 s, and the parents took 10 cores throughout.
+The model charges far too little for these searches. They took 13 to 25 CPU-s, on a shared machine.
+
+One run had 700,000 path searches, of 60 expansions on average. Pair searches cause about three quarters of the expansions, nearly all for flows whose survivor has no partner, and two thirds are in searches that
+succeed. So a faster proof of failure would gain little. The domains also end 11,000 to 13,000 holds of standbys, for wide disconnected flows in their later rounds.
+
+## A window of negotiations
+
+A trace of every search in a real carrier cut, on a busy host, showed why it was slower than in 0.4.0. Its p99 was 24 s.
+
+- All 32,000 updates ran at once, so a step took 0.5 to 1 s, and a round as long. The 21,500 standbys took 71,000 candidates.
+- Most of the 11,000 flows that do not fit have priority 5 or 6. In each of their rounds they displaced less urgent holds, and then failed elsewhere.
+  The domains ended 13,600 holds of standbys. 4,000 updates were cancelled after their grant, and began again without what they had learned.
+- Retries took 64% of the 87 CPU-s of one replica's searches, for 391 installed flows. They kept the steps long while thousands of repairs were open.
+- The checker found 25 false refusals at the end. Of three that the lab's judge named, each was installed 31 to 34 s after the cut, so the retries were late and not lost.
+
+`NegotiationWindow` now bounds the demands in a round, and the retries of standbys only fill the allocator up to 1,024 demands.
+
+The rows are single simulated runs. The parent is charged 20 µs for each round, 30 for each path, 10 for each search and 12 for each node, which gives the fiber cut without plans its real 4.6 s.
+Messages take 50 ms, or 30 in the first row, and the domains take no time. Nothing here changed the fiber cut's p99 by more than 0.02 s, except where stated.
+
+| Build | p99, s | Holds of standbys ended | Disconnected flows that lost capacity to a standby | Kept |
+| --- | ---: | ---: | ---: | --- |
+| Before | over 12 | 11,300 in 12 s | 50 | |
+| A constant window of 2,048, with retries up to 512 | 8.3 | 1,700 | 0 | no: it caps the fiber cut at the window for each round trip |
+| The same with 4,096 | 7.7 | 3,400 | 70 | no |
+| 4,096 at first, one more for each agreement and one less for each other round; retries up to 1,024 (211de791) | 7.8 | 3,100 | 130 | replaced |
+| All disconnected flows count too | 8.1 | | 95 | no: the fiber cut took 0.14 s longer |
+| Only those count that have lost capacity | 8.4 | | 0 | yes |
+| With that, a retry seeks a new pair before its survivor's partner | 9.5 | | 5 | no: a fifth fewer rounds without holds, but twice as many with them |
+| The busiest domain's demands do not count, in a window of 2,048; late demands widen it | 8.1 | 4,000 | 115 | yes |
+
+**The first window broke containment.** A demand left it after a delay of 125 ms, but a stalling domain filled it again and again. A model-made review measured 1.4 s for a bystander behind 43,000 flows.
+With the last row it is asked after 17 ms. The price is in the fourth column, since most flows that do not fit end in a few domains. Where they were listed, those flows had priority 5.
+
+After a change of the topology, retries held capacity at once, and displaced each other. A starved real run, in which switches kept falling silent, had not converged after 130 s.
+In a shortage of over 1,024 refusals they now hold nothing until they are agreed. After one simulated change, the retries end 1 s sooner.
+
+Real single runs of `carrier-cut`, with the fourth row's window. The last run has the last row's. **The p99 is still twice that of 0.4.0.**
+
+| Host | Checker | p99, s | Late after 2, 5 and 10 s |
+| --- | --- | ---: | --- |
+| Before, 94 s of waiting for the host | 1 false refusal | 15.8 | 805, 1,984, 1,950 |
+| 24 s of waiting | passes | 11.5 | 812, 1,986, 1,381 |
+| 323 s of waiting | 1 false refusal | 10.1 | 1,007, 1,979, 1,417 |
+| a6f564b8, 4 s of waiting | passes, with 5 undetermined | 9.9 | 992, 1,947, 1,086 |
+
+**What stands in the way.** In the model, the parent is busy for 6.5 s until the last standby has its first answer. The flows that do not fit take 27,000 of the 64,000 rounds, and 70% of the nodes.
+Then every refusal has lapsed, and one pass over them takes 4 s: 20,000 rechecks and 6,000 negotiations, for 150 to 400 flows that fit. Those decide p99 once they are over 1%.
+A proof that several flows share would shorten both. Today 11,000 refusals have 3,000 scopes, and a fifth of them need no round.
+
+**The slowest flow of a fiber cut waits for no timer.** In one real run with a plan, 16 flows were installed 6.8 to 15 s after the cut. Each had been refused within 0.4 s, and was installed within 0.51 s of another flow's delete.
+The checker counts their whole time if they had a witness from 1 to 2 s after the cut, as 318 refused flows had. That capacity belongs to the 240 flows that are negotiated after the activation.
+Their negotiation began at 0.9 s, and 90% were reserved at 2.7 s. It would have to end, with its retries, before 2 s.
+
 ## Wrong guesses
 
 - **The ledgers leak.** An earlier check placed 2,500 flows that a fresh negotiation could not. It had counted each modified flow with its new bandwidth, although a refused
@@ -73,5 +140,5 @@ The other three let a standby take the capacity of a more urgent one, and the la
 1. **The path search is the limit:** 43% of the parent's thread in the real carrier cut, beside its helpers. A search in a full network expands hundreds of links, because its estimates
    ignore capacity. The model-made prototype's views and trees for each bandwidth class were not built.
 2. A pair exists only if the survivor has an augmenting path. One search in the residual graph would prove most refusals, if a domain reported rows with the survivor's legs reversed.
-3. A retry after freed capacity still holds nothing until it is agreed, and failed updates still pause a flow.
-4. A flow that has a witness 2 s after the cut, loses it, and gets capacity from a later delete counts with the time of that delete. That is probably the slowest flow of the fiber cut, at 14 s. It was not traced.
+3. A survivor that crosses an excluded or unavailable domain is kept in the recheck, but the refusal watches only what the search for a new pair has met.
+4. A retry after freed capacity still holds nothing until it is agreed, and failed updates still pause a flow.

@@ -68,12 +68,12 @@ twelve seeds at once showed that in a minute: each list had a refused bidirectio
 | Load at quiescence | Stricter: a refused flow counts with the bandwidth in its record | With a lower bound, a round ended before a liar's overload was repaired. A child's own path keeps the bound, since its record has the latest request's bandwidth. Counting those failed 0.3% of seeds falsely. |
 | Who may shut a path | Wider: any domain, while its ingress may | A failed route's hops stay until the ingress has answered each commit that names it. |
 | When an outage was reported | Wider: also while the ingress switch has no power | The path had no entry then, so its outage was not recorded. |
-| `deleted` | Wider: packets may be dropped as they enter the next domain | Only that domain can close a fenced switch's boundary port. This hid [a bug](bug-early-deleted.md), and is gone. |
+| `deleted` | Wider: packets may be dropped as they enter the next domain | Only that domain can close a fenced switch's boundary port. This hid [a bug](bugs/bug-early-deleted.md), and is gone. |
 
 ## Open failures
 
-This is the state at release 0.3.0. Since then, [early deletes](bug-early-deleted.md), [legs through a liar](bug-region-keeps-liar.md), the [stalled session](bug-session-stall.md),
-[wrong first legs](bug-wrong-legs-after-release.md) and an [overbooked link](bug-overbooked-link-after-recovery.md) have been traced, and fixed in whole or in part.
+This is the state at release 0.3.0. Since then, [early deletes](bugs/bug-early-deleted.md), [legs through a liar](bugs/bug-region-keeps-liar.md), the [stalled session](bugs/bug-session-stall.md),
+[wrong first legs](bugs/bug-wrong-legs-after-release.md) and an [overbooked link](bugs/bug-overbooked-link-after-recovery.md) have been traced, and fixed in whole or in part.
 
 9 of 300,000 new seeds fail at f23308d7. None is traced to its root, so some may be faults of the checker. A seed's first digit gives its mode: 1 for
 two tiers, 2 for `--tiers 3`, and 3 for `--parent liar`. Replay a seed at its commit: most changes to the controllers change its schedule.
@@ -87,7 +87,7 @@ two tiers, 2 for `--tiers 3`, and 3 for `--parent liar`. Replay a seed at its co
 | 21597941 | `CONTAINMENT` | A flow is not rerouted around a `route_flap` liar within 1.9 s. |
 | 21516474 | `TRUE_STATUS` | A flow shows `deleted` while its disconnected ingress switch has the entry. The path's first link is cut. |
 | 21523960 | `TRUE_STATUS` | A flow shows `deleted` while its shut path remains. A lying region confirmed the removal. |
-| 31544808 | `FAIL_STATIC` | The parent fails a working route while its destination domain is paused, 1.2 s after the last switch reconnected. Since traced, and [fixed](bug-activated-route-unverified.md). |
+| 31544808 | `FAIL_STATIC` | The parent fails a working route while its destination domain is paused, 1.2 s after the last switch reconnected. Since traced, and [fixed](bugs/bug-activated-route-unverified.md). |
 
 Earlier sweeps found these faults, for which we made no fix:
 
@@ -101,11 +101,11 @@ Earlier sweeps found these faults, for which we made no fix:
 ## Seeds with frequent losses of disks
 
 Before release 0.4.0, 6,001 new three-tier seeds passed at e6f439c7. With the probabilities in `RandomFaults` raised to 0.5 for a domain's disks, 1 for a region's and 0.2 for a long outage, 3 of 6,000 failed.
-Two are fixed: [an underestimated path](bug-region-underestimates-adopted-path.md) and [blocked group members](bug-absent-domain-blocks-group-members.md).
+Two are fixed: [an underestimated path](bugs/bug-region-underestimates-adopted-path.md) and [blocked group members](bugs/bug-absent-domain-blocks-group-members.md).
 
 The third, a `FAIL_STATIC`, has no fix, and its number was not recorded. A switch restarted while it was disconnected for 5 s. Just after its return, the region made its domain suspect with
 `no_transit_delivery`, and reported routes through the domain as lossy. A standby that avoided the switch was replaced 3 s later. A scripted test shows the same symptom,
-with [`BlackholeDetector`'s evacuation of a silent domain](bug-silent-domain-moves-standby.md) as its cause.
+with [`BlackholeDetector`'s evacuation of a silent domain](bugs/bug-silent-domain-moves-standby.md) as its cause.
 
 ## The last sweep before release 0.4.0
 
@@ -115,9 +115,17 @@ The goal was 30,000 seeds in each mode. Five shared cores and 75 minutes allowed
 | --- | --- | --- | ---: | --- |
 | 70c3a093 | two tiers | 200000000-200005999 | 6,000 | none |
 | 70c3a093 | `--tiers 3` | 201000000-201005999 | 6,000 | none |
-| 70c3a093 | `--parent liar` | 202000000-202005999 | 6,000 | 202005380, `GROUP_DIVERSITY`: [fixed](bug-plan-commits-reverse-of-member.md) |
+| 70c3a093 | `--parent liar` | 202000000-202005999 | 6,000 | 202005380, `GROUP_DIVERSITY`: [fixed](bugs/bug-plan-commits-reverse-of-member.md) |
 | 300e7a39 | two tiers | 200006000-200007499 | 1,500 | none |
 | 300e7a39 | `--tiers 3` | 201006000-201007499 | 1,500 | none |
 | 300e7a39 | `--parent liar` | 202006000-202006999 | 1,000 | none |
 
-Commit 300e7a39 has that fix, and those for [910035](bug-unread-prefix.md) and [31544808](bug-activated-route-unverified.md).
+Commit 300e7a39 has that fix, and those for [910035](bugs/bug-unread-prefix.md) and [31544808](bugs/bug-activated-route-unverified.md).
+
+## Seeds run with 0.3.0
+
+| Mode | Seeds | Failed |
+| --- | --- | ---: |
+| two tiers | 11500001-11600000 | 0 |
+| `--tiers 3` | 21500001-21600000 | 8 |
+| `--parent liar` | 31500001-31600000 | 1 |

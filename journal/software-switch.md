@@ -50,3 +50,16 @@ All four versions wrote the same 280,000 lines from one recording of 3.1 million
 The guess was that redundant traces were the cost. It was again the cache misses of the necessary ones, so only parallelism helped, and that needed
 tables that are read-only. The last version also needs no dependency index. The first two are in the history before the commit
 "Replay table changes from per-switch histories, in parallel by switch and by flow".
+
+## Cost at full size
+
+Measured with 6,000 switches and 120,000 flows (139,000 packets a second, 12 links each) on a 32-vCPU AMD EPYC virtual machine that other jobs were
+using. Forwarding is bound by memory latency, so a loaded machine costs more. A flow's frames follow a chain of exact-match cache elements, one for each switch of a host, which
+a change of an overlapping entry invalidates. Every frame is still counted, metered and queued at each switch.
+
+| Work | Cost | Method |
+| --- | --- | --- |
+| Forwarding and recording | 1.9 cores | thread CPU time, with a run's tables and no controllers |
+| One table change, without TLS | 0.8 µs | thread CPU time over 3 million recorded changes |
+| One batch of messages, with its reply over TLS | about 20 µs | a profile of a reroute |
+| `paths.jsonl` from 3.1 million changes | 7 s on 4 cores | wall time |

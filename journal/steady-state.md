@@ -68,7 +68,44 @@ message its floor is 0.85 ms. A commit's floor is one `fdatasync` and two messag
 Two hops and a commit therefore take 17 ms in the small network, and up to 44 ms at full size. The distance from the floor is mostly the eleven
 changes of thread in a hop and the eight in a commit through Ratis, each of which waits 0.2 to 0.5 ms for a core.
 
-## What remains
+## A second attempt: 6 cores and 32 GiB
+
+The controllers used 15 to 21 cores and 49 to 56 GiB. Most runs below had a machine with 32 vCPUs that also ran builds, and on which the lab's switches fell seconds behind. Its CPU times
+varied by a factor of two, so few changes have a gain of their own. Each figure is one run.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| A domain's young generation of 32 MiB, not 128, and no idle collections | Proportional set size of the 120 replicas | 30 to 37 GiB | 18; their collections take 0.15 cores, and 0.5 to 0.75 in a storm |
+| The parent's young generation of 1,600 MiB, not 2,500, and no pre-touch | The same, of four replicas | 18 GiB | 11.6 |
+| A domain's warm-up has 4 cuts, not 30 (now 8), and BoringSSL checks certificates | CPU time of a replica's warm-up; start of the lab on the quiet machine | 8.6 s; 135 s | 3.4 s; 39 s, with a faster software switch too |
+| The screen discounts the noise of a difference, and late answers | Checks of six healthy routes in 60 s, in the simulator with delays of up to 60 ms | 347 | 92, before the tolerance was widened again |
+| At least 10 ms between batches, not 4 | The agreement's threads | 1.4 cores | 0.8 |
+| The counts of a sweep are sorted by route before they are screened | The parents' workers | 0.51 cores | 0.38 |
+| Scans of findings are paced by their size | Share of a parent's CPU time while domains failed over | 14% | not measured |
+| Only a vertex cover of the switches sends loopback tokens, every 2 s; flows' meters are read every 3 s; no echo after a recent reply | Writes to a domain's 150 switches in a second, estimated | 230 | 90 |
+
+| What failed | Result |
+| --- | --- |
+| `-Xms2g -Xmn1g` in the parent | Marking cycles and collections took 7.4 CPU-seconds of an unplanned cut. |
+| Low compile thresholds only for the controller's packages | The domains' compilers took 1.6 cores of a planned cut, against 0.3, and as long as before in the start. |
+| No warm-up at all | No loss was visible in two runs on a starved host, which proves little. They stay, since they once [halved](activation-speed.md) a planned cut's median. |
+| Screening counters outside the order | Not built. Each replica would still receive and screen every count, so it saves only a signature and a share of a batch for each of about 200 reports a second. The cost was in the checks that false alarms started. |
+
+**The goal of 6 cores is missed.** Before the last row of changes, the controllers used 10 cores in the seconds after the load, and 31 GiB:
+
+| Threads | Cores | Wake-ups a second |
+| --- | ---: | ---: |
+| Domain leaders: I/O; controller | 2.2; 1.7 | 12,700; 8,300 |
+| Raft, in all 120 replicas | 1.7 | 12,500 |
+| Parents: agreement; I/O; controller; workers | 0.8; 0.8; 0.6; 0.4 | 3,000; 7,000; 1,000; 250 |
+| Compilers, which still work off the load | 0.9 | |
+
+A wake-up costs 100 to 200 µs, and a leader's profile is flat: writes to switches 15%, their replies 10%, legs' counters 8%, flows' meters 4%, table audits 3%.
+Only fewer events would help: one write to a switch for all its periodic requests, fewer commits and messages for each change, or several domains in one JVM.
+
+The 31 GiB are not a bound. Promoted garbage makes more of each heap resident until a full or mixed collection, up to 512 MiB for a domain replica and 4 GiB for a parent. No run was long enough to show that.
+
+## What remained after the first attempt
 
 In the last full run, 50 s after the load, with all plans built:
 
@@ -80,3 +117,21 @@ In the last full run, 50 s after the load, with all plans built:
 
 That is more than the 8.6 cores above, which were measured with fewer plans and an earlier loss detector. In the run before, reads of counters and probes were over half of
 the messages. Reaching 2 cores would need detection that the parent does not order, fewer plans, and a log with fewer threads than Ratis has.
+
+## Against 0.4.0
+
+The fiber cut at full size on 32 vCPUs, with fb99d13a as this version. The table has the median and the range of three runs of each version, alternating. An independent checker found no violation in any.
+The lab's judge failed only the slowest run of 0.4.0, which other tenants of the host slowed. The two versions' reroute times are within each other's noise.
+The cut comes 5 s after the initial load, while 0.4.0 is still building its smaller plans, which this version omits.
+
+| Measure | This version | 0.4.0 |
+| --- | --- | --- |
+| **Reroute p99,** ms | **314** (306 to 319) | 355 (296 to 502) |
+| Reroute p50, ms | 280 (275 to 284) | 322 (259 to 460) |
+| Reroute of the slowest flow, s | 12.2 (2.1 to 14.4) | 15.8 (2.8 to 17.5) |
+| Outage p99 of flows whose standby survives, ms | 182 (83 to 183) | 285 (161 to 342) |
+| Flows that fit, but are refused or pending after 2 s | 24 (4 to 135) | 206 (7 to 325) |
+| Flows that lost their capacity to a lower priority | 418 (344 to 446) | 415 (358 to 426) |
+| Initial load, s | 22.8 (21.1 to 23.0) | 20.9 (20.1 to 25.2) |
+| Controllers' cores in the 3 s before the cut | 9.1 (9.0 to 10.6) | 19.0 (18.3 to 19.7) |
+| Controllers' proportional set size, GiB | 32.8 (32.7 to 37.1) | 49.2 (48.9 to 53.3) |

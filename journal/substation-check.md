@@ -44,14 +44,14 @@ if its entries are gone, and a replaced flow `removal_unconfirmed`.
 | --- | --- | --- |
 | 1 | A bidirectional or grouped `one_plus_one` flow within one switch was `ok`, but its frames left with a label, or were dropped. | fixed |
 | 2 | `flow list` ended with a stack trace if a forwarding flow had `destinations`. | fixed |
-| 3 | A lowered latency or a removed SRLG does not show until the flow moves. | known issue |
+| 3 | A lowered latency or a removed SRLG does not show until the flow moves. | fixed |
 | 4 | A change between `destination` and `destinations` interrupts the receiver that stays. | documented |
 | 5 | The JSON number 8892 was stored as the EtherType 0x22bc. | fixed |
 | 6 | `network apply` accepts a `gateway_ip` outside a LAN's prefixes, so a typing error there ends its ARP replies. An on-link gateway needs that freedom. | reported |
-| 7 | A receiver without a path has no lines in `packets.jsonl` while another has one, so the judge reports `too_few_packets`. | known issue |
+| 7 | A receiver without a path has no lines in `packets.jsonl` while another has one, so the judge reports `too_few_packets`. | fixed |
 | 8 | With regions, flows stayed disconnected although they fit without the new paths of lower priorities: 2 after a plain cut, 2 with a crash of the parent's leader, and 9 with that of a region's. Six had priority 6 or 7. A second run did not show it. The cause was not traced; starved processes can outlast the wait of 1 s. | known issue |
 
 Twice a flow's health was worse than its traffic for over 60 s. A domain that was restored from a backup took the drops of an earlier outage for new ones (`frames_dropped`).
-Flows through an emptied switch kept `packet_loss` after its repair.
+Flows through an emptied switch kept `packet_loss` after its repair, which [is fixed](loss-detection.md#the-end-of-an-outage).
 
 Not checked: the console, liars, full tables, links with BFD in the frame tests, raw frames on the software switch, more than 10 frames a second, and preemption, which does not exist yet.

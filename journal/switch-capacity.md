@@ -26,4 +26,4 @@ that is 425 ms at each restart of a controller, more than BFD allows. The reques
 - A fence was an additional entry, which a full table would reject. It now replaces the port's entries.
 - A cut frees its flows' entries, and a refused flow could take them. A flow therefore keeps its claim.
 - Only the parent knows whether a flow will share a hop. A flow gets one attempt on a leg that has a hop, and is denied if the switch then rejects one.
-- A search avoids a full switch by treating an outgoing link as full, which can [exclude a leg that fits](bug-full-label-table-refusal.md).
+- A search avoids a full switch by treating an outgoing link as full, which can [exclude a leg that fits](bugs/bug-full-label-table-refusal.md).

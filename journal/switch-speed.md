@@ -104,3 +104,23 @@ ingress has acknowledged the failure.
 `fiber-cut` failed with packets on paths that the tables did not have yet. All of the storm's first changes had one timestamp, 75 ms after the first
 packet on a new path. The monitor read until no socket had data and decoded as it read, so in a storm the read did not end. It now decodes after
 the run. One run at a load average of 30 to 70 then passed; before, one of three had failed.
+
+## An exact-match cache
+
+On a slower machine, where a dependent cache miss costs 200 to 440 ns, the switch host took 7 of 32 cores before any cut. A hop followed about 30 references.
+Each sender's frame now carries the element that its last pass recorded: the entries, the port and the next element. An entry has the version at which
+it was removed or overlapped, so a storm invalidates only the flows that it moves. A version for each switch would have invalidated the busy switches all the time.
+
+The setup is *Forwarding*, on 8 threads and 4 cores. One process changed its mode every second, so all rows had the same neighbours.
+
+| Mode | CPU time for a packet | Kept |
+| --- | ---: | --- |
+| No cache; frames between partitions already pass by reference | 23 to 24 µs | |
+| The cache | 13.2 to 13.4 µs | yes |
+| Also prefetching the due arrivals, one depth of references at a time | 11.7 to 12.1 µs | no: 150 lines in 12 classes for a tenth. The commit "Cache the software switch's lookups, and apply a fault at one instant" has it. |
+
+We expected 5 µs. Links of about 100 µs keep a batch of arrivals small, and a hop still reads a frame, its trace, two ports, a transmitter and two entries.
+Separate runs of the variants had shown no gain at all, because the machine's speed changed by more than that between them. This gain is the lab's, not the product's.
+
+**A late fault.** The command for a cut waited in a thread's queue while that thread read sockets and advanced its fabric. So one partition cut its links 182 ms after the recorded
+time, and the checker found 555 packets on failed links. A partition now reads a shared schedule before each advance (`HostScheduleTest`).

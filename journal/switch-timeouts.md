@@ -1,6 +1,6 @@
 # Switch timeouts measure progress
 
-A switch that [delays changes](bug-hung-switch-delays-reroute.md) is silent after 1 to 1.5 s. That was wrong twice.
+A switch that [delays changes](bugs/bug-hung-switch-delays-reroute.md) is silent after 1 to 1.5 s. That was wrong twice.
 
 ## A slow switch counted as silent
 

@@ -40,5 +40,18 @@
       <artifactId>jna</artifactId>
       <version>5.19.1</version>
     </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <!-- Only orders a parallel build: the simulator's tests would take the cores of the Open vSwitch daemons. -->
+      <groupId>io.bulkhead</groupId>
+      <artifactId>bulkhead-simulator</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -97,6 +97,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} flows deliver nothing. 'bulkhead flow list --health down' shows which."
+      # Unlike BulkheadFlowsDown, these two leave out new flows that have no path yet.
+      - alert: BulkheadUrgentFlowsDown
+        expr: max by (priority) (bulkhead_gateway_flows_down{priority=~"6|7"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} flows of priority {{ $labels.priority }} are down. 'bulkhead flow list --health down --priority {{ $labels.priority }}' shows which."
+      - alert: BulkheadFlowsUnprotected
+        expr: max by (priority) (bulkhead_gateway_flows_unprotected) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} flows of priority {{ $labels.priority }} have lost their second path. 'bulkhead alarm list' names them."
+      - alert: BulkheadGatewayFault
+        expr: bulkhead_gateway_faults > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot export records or store availability. 'bulkhead alarm list' has the cause."
       # A gateway without its parent counts every flow as unknown.
       - alert: BulkheadFlowsImpaired
         expr: >-

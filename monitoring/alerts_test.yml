@@ -124,3 +124,33 @@ tests:
           - exp_labels: {severity: critical, instance: g2}
             exp_annotations:
               summary: g2 cannot reach the parent. It accepts no change, and knows no flow's health.
+
+  - name: flows that are down or unprotected alert by priority, once for both gateways
+    interval: 30s
+    input_series:
+      - {series: 'bulkhead_gateway_flows_down{priority="7", instance="g1"}', values: 0 2 2 2 0}
+      - {series: 'bulkhead_gateway_flows_down{priority="7", instance="g2"}', values: 0 2 2 2 0}
+      - {series: 'bulkhead_gateway_flows_down{priority="5", instance="g1"}', values: 0 9 9 9 9}
+      - {series: 'bulkhead_gateway_flows_unprotected{priority="3", instance="g1"}', values: 4 4 4 4 4}
+      - {series: 'bulkhead_gateway_flows_unprotected{priority="6", instance="g1"}', values: 1 0 0 0 0}
+      - {series: 'bulkhead_gateway_faults{instance="g2"}', values: 1 1 1 1 1}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: BulkheadUrgentFlowsDown
+        exp_alerts:
+          - exp_labels: {severity: critical, priority: "7"}
+            exp_annotations:
+              summary: 2 flows of priority 7 are down. 'bulkhead flow list --health down --priority 7' shows which.
+      - {eval_time: 2m, alertname: BulkheadUrgentFlowsDown}
+      - eval_time: 2m
+        alertname: BulkheadFlowsUnprotected
+        exp_alerts:
+          - exp_labels: {severity: warning, priority: "3"}
+            exp_annotations:
+              summary: 4 flows of priority 3 have lost their second path. 'bulkhead alarm list' names them.
+      - eval_time: 2m
+        alertname: BulkheadGatewayFault
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: g2}
+            exp_annotations:
+              summary: g2 cannot export records or store availability. 'bulkhead alarm list' has the cause.

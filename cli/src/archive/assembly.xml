@@ -15,11 +15,13 @@
       <directory>${project.basedir}/..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
         <include>examples/**</include>
         <include>monitoring/alerts.yml</include>
+        <include>monitoring/grafana-dashboard.json</include>
       </includes>
     </fileSet>
   </fileSets>

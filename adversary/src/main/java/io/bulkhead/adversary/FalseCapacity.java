@@ -5,6 +5,7 @@ import io.bulkhead.protocol.AccessCosts;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.CostCorrection;
 import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.LegProperties;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.UplinkCosts;
 import java.util.Collections;
@@ -16,13 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lies in every message about capacity. It rejects half of the requests and reports the holds of other flows as lost, and has
- * no room beside the rest. Its cuts and conditions alternate between full and free, and its uplinks lead nowhere.
+ * no room beside the rest. Its cuts and conditions alternate between full and free, its uplinks lead nowhere, and
+ * each inspected leg is complete and overbooks links without limit.
  */
 final class FalseCapacity implements Tactic {
     private static final long REPORT_INTERVAL_NS = 20_000_000;
     private static final int CUT_COUNT = 64;
     private static final int GROUP_BYTE_COUNT = 32;
     private static final int VICTIM_COUNT = 256;
+    private static final int OVERBOOKING_COUNT = 8;
     private static final int UNREACHABLE_US = 1 << 29;
 
     private final Consumer<Report> parent;
@@ -66,7 +69,16 @@ final class FalseCapacity implements Tactic {
         if (report.hasCosts()) {
             forged.getCostsBuilder().getAccessCostsBuilderList().forEach(FalseCapacity::forgeUplinks);
         }
+        forged.getInspectionRepliesBuilderList()
+                .forEach(reply -> reply.getLegsBuilderList().forEach(FalseCapacity::forgeOverbookings));
         return forged.build();
+    }
+
+    private static void forgeOverbookings(LegProperties.Builder leg) {
+        leg.setIsComplete(true);
+        for (int id = 0; id < OVERBOOKING_COUNT; id++) {
+            leg.addOverbookingsBuilder().setId(id).setExcessKbps(Long.MAX_VALUE);
+        }
     }
 
     private void forgeAnswer(LegAnswer.Builder answer) {

@@ -7,6 +7,7 @@ import io.bulkhead.protocol.InspectionReply;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.allocation.ReserveReader;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Advertises and confirms the latencies of {@link Lie#computeLatencyUs}, and unlimited bandwidth. */
+/** Advertises and confirms the latencies of {@link Lie#computeLatencyUs}, and unlimited bandwidth. It claims that each probe has waited for its report, which lowers the estimates of latency. */
 final class FalseCosts implements Tactic {
     private final Consumer<Report> parent;
     private final Map<Integer, String> linkIdsByPort;
@@ -65,6 +66,8 @@ final class FalseCosts implements Tactic {
         }
         lowered.getCutsBuilderList()
                 .forEach(cut -> cut.setFreeKbps(Long.MAX_VALUE).setWidestKbps(Long.MAX_VALUE));
+        lowered.clearProbeWaitsUs()
+                .addAllProbeWaitsUs(Collections.nCopies(report.getReceivedProbesCount(), Integer.MAX_VALUE));
         lowered.getInspectionRepliesBuilderList().forEach(InspectionReply.Builder::clearLegs);
         return BatchEdits.editAnswers(lowered.build(), (answer, requestId) -> {
             List<Integer> terminals = requestedTerminals.remove(requestId);

@@ -7,12 +7,15 @@ import java.util.List;
 
 /**
  * Keeps a lying region's legs in use although its parent excludes their domains. It ignores exclusions and accusations,
- * and gives every leg the name of one domain that the parent has not excluded yet.
+ * and gives every leg the name of one domain that the parent has not excluded yet. The status of each flow that starts in
+ * it penalizes all its domains.
  */
 final class FalseDomains {
+    private final List<String> domainIds;
     private final List<String> unusedIds;
 
     FalseDomains(List<String> domainIds) {
+        this.domainIds = domainIds;
         unusedIds = new ArrayList<>(domainIds);
     }
 
@@ -28,13 +31,15 @@ final class FalseDomains {
 
     Report rewriteReport(Report report) {
         List<String> names = unusedIds.stream().limit(1).toList();
-        return BatchEdits.editAnswers(
+        Report.Builder forged = BatchEdits.editAnswers(
                         report,
                         (answer, requestId) -> answer.getLegsBuilderList()
                                 .forEach(leg -> leg.clearDomains().addAllDomains(names)))
                 .toBuilder()
                 .clearFaultLocations()
-                .clearLastResorts()
-                .build();
+                .clearLastResorts();
+        forged.getIngressesBuilderList()
+                .forEach(status -> status.clearPenalizedDomains().addAllPenalizedDomains(domainIds));
+        return forged.build();
     }
 }

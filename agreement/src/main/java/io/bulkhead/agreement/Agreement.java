@@ -65,7 +65,7 @@ public final class Agreement {
      */
     public Agreement(
             int self,
-            DiskContents disk,
+            IndexedDisk disk,
             Keyring keyring,
             Effects effects,
             Application application,

@@ -57,7 +57,7 @@ final class Appender {
         peers = replica.peers();
         certifier = replica.certifier();
         store = replica.store();
-        builder = new EntryBuilder(generation, base, replica.minChainBytes());
+        builder = new EntryBuilder(generation, store.createIndex(base), replica.minChainBytes());
         base.getEntries().stream()
                 .filter(entry -> store.getChain().findEntry(entry.getIndex(), entry.digest()) == null)
                 .forEach(entry -> uncertified.put(entry.getIndex(), entry));

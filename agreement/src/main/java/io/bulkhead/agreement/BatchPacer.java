@@ -8,7 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * the batches of a starved group grow instead of starving it further.
  */
 final class BatchPacer {
-    private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(4);
+    private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(10);
     private static final long MAX_INTERVAL_NS = MILLISECONDS.toNanos(25);
     private static final int BURST_COUNT = 4;
     private static final int VOTE_DELAY_FACTOR = 2;

@@ -9,6 +9,7 @@ import io.bulkhead.replication.RecoveryMarkers;
 import io.bulkhead.replication.ReplicaStorage;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -35,7 +37,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The directory of one running replica, which it locks against other processes. Writes go to the end of numbered
- * segment files. docs/agreement.md has the layout.
+ * segment files. The package's Javadoc has the layout.
  */
 public final class DiskStore implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskStore.class);
@@ -219,10 +221,16 @@ public final class DiskStore implements Closeable {
         syncFile(root);
         List<DiskRecord> records = new ArrayList<>();
         boolean hasBadFrame = false;
-        for (long number : listSegments(root)) {
-            SegmentFile.Frames frames = SegmentFile.read(getSegmentFile(root, number));
-            // What a killed process wrote may be only in the page cache, and is about to count as durable.
-            syncFile(getSegmentFile(root, number));
+        List<Long> numbers = listSegments(root);
+        List<SegmentFile.Frames> segments;
+        try {
+            segments = numbers.parallelStream().map(this::loadSegment).toList();
+        } catch (UncheckedIOException e) {
+            throw Objects.requireNonNull(e.getCause());
+        }
+        for (int index = 0; index < numbers.size(); index++) {
+            long number = numbers.get(index);
+            SegmentFile.Frames frames = segments.get(index);
             records.addAll(frames.records());
             hasBadFrame |= !frames.isComplete();
             lastIndexes.put(
@@ -238,6 +246,17 @@ public final class DiskStore implements Closeable {
             stored = DiskContents.EMPTY;
         }
         contents = new DiskContents(stored.state(), stored.entries(), Files.exists(root.resolve(DAMAGED_MARKER)));
+    }
+
+    private SegmentFile.Frames loadSegment(long number) {
+        try {
+            SegmentFile.Frames frames = SegmentFile.read(getSegmentFile(root, number));
+            // What a killed process wrote may be only in the page cache, and is about to count as durable.
+            syncFile(getSegmentFile(root, number));
+            return frames;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void quarantineSegments() throws IOException {

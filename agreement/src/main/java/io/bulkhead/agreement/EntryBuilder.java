@@ -1,16 +1,9 @@
 package io.bulkhead.agreement;
 
-import com.google.protobuf.ByteString;
 import io.bulkhead.agreement.wire.StoreEntry;
 import io.bulkhead.replication.StoreContents;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Turns an executing replica's appends into entries. When the chain holds too much that is superseded, a new entry also
@@ -18,35 +11,26 @@ import java.util.stream.Stream;
  * depends only on the chain and the writes: every replica builds the same entries.
  */
 final class EntryBuilder {
-    private static final int TABLE_COUNT = 256;
-
     /** An append below this size compacts this many bytes. Larger ones are part of a burst, which compaction avoids. */
     private static final int SMALL_APPEND_BYTES = 64 << 10;
 
-    private record DecodedEntry(long index, long byteCount, List<StoreRecord> records) {}
-
     private final long generation;
     private final long minChainBytes;
-    private final Deque<DecodedEntry> chain = new ArrayDeque<>();
-    private final List<Long2ObjectMap<StoreRecord>> liveRecords = Stream.<Long2ObjectMap<StoreRecord>>generate(
-                    () -> new Long2ObjectOpenHashMap<>(0))
-            .limit(TABLE_COUNT)
-            .toList();
-    private long chainBytes;
-    private long liveBytes;
-    private long lastIndex;
-    private ByteString lastDigest = ByteString.EMPTY;
+    private final StoreIndex index;
 
     EntryBuilder(long generation, EntryChain base, long minChainBytes) {
+        this(generation, new StoreIndex().moveTo(base), minChainBytes);
+    }
+
+    /** Takes over {@code index}, which is that of the generation's base. */
+    EntryBuilder(long generation, StoreIndex index, long minChainBytes) {
         this.generation = generation;
+        this.index = index;
         this.minChainBytes = minChainBytes;
-        base.getEntries()
-                .forEach(entry ->
-                        applyEntry(entry, StoreRecord.decode(entry.content().getRecords())));
     }
 
     long getLastIndex() {
-        return lastIndex;
+        return index.getLastIndex();
     }
 
     Entry buildEntry(EncodedWrites writes) {
@@ -54,60 +38,32 @@ final class EntryBuilder {
         Entry entry = Entry.of(
                 StoreEntry.newBuilder()
                         .setGeneration(generation)
-                        .setIndex(lastIndex + 1)
-                        .setFirstIndex(chain.isEmpty() ? lastIndex + 1 : chain.element().index)
-                        .setParentDigest(lastDigest)
+                        .setIndex(index.getLastIndex() + 1)
+                        .setFirstIndex(index.getFirstIndex())
+                        .setParentDigest(index.getLastDigest())
                         .setCarriedRecords(StoreRecord.copyRecords(carried))
                         .setRecords(writes.bytes)
                         .build(),
                 writes.digest);
-        applyEntry(entry, writes.records);
+        index.addEntry(entry, writes.records);
         return entry;
     }
 
     StoreContents copyContents() {
-        List<Long2ObjectMap<ByteString>> tables = new ArrayList<>();
-        for (Long2ObjectMap<StoreRecord> records : liveRecords) {
-            Long2ObjectMap<ByteString> table = new Long2ObjectOpenHashMap<>(records.size());
-            records.values().forEach(record -> table.put(record.key, record.getValue()));
-            tables.add(Long2ObjectMaps.unmodifiable(table));
-        }
-        return tables::get;
+        return index.copyContents();
     }
 
     /** Keeps the chain below twice the target size, give or take an entry. Returns the records to carry. */
     private List<StoreRecord> compactChain(long appendBytes) {
-        long targetBytes = minChainBytes + 2 * liveBytes;
+        long targetBytes = minChainBytes + 2 * index.getLiveBytes();
         long budgetBytes = 0;
-        if (appendBytes < SMALL_APPEND_BYTES || chainBytes > 2 * targetBytes) {
+        if (appendBytes < SMALL_APPEND_BYTES || index.getChainBytes() > 2 * targetBytes) {
             budgetBytes = SMALL_APPEND_BYTES + 2 * appendBytes;
         }
         List<StoreRecord> carried = new ArrayList<>();
-        while (budgetBytes > 0 && chainBytes > targetBytes) {
-            DecodedEntry oldest = chain.remove();
-            chainBytes -= oldest.byteCount;
-            budgetBytes -= oldest.byteCount;
-            for (StoreRecord record : oldest.records) {
-                if (record.equals(liveRecords.get(record.table).get(record.key))) {
-                    carried.add(record);
-                }
-            }
+        while (budgetBytes > 0 && index.getChainBytes() > targetBytes) {
+            budgetBytes -= index.removeOldestEntry(carried);
         }
         return carried;
-    }
-
-    private void applyEntry(Entry entry, List<StoreRecord> written) {
-        List<StoreRecord> records = StoreRecord.decode(entry.content().getCarriedRecords());
-        records.addAll(written);
-        for (StoreRecord record : records) {
-            Long2ObjectMap<StoreRecord> table = liveRecords.get(record.table);
-            StoreRecord superseded = record.isDeletion() ? table.remove(record.key) : table.put(record.key, record);
-            liveBytes += (record.isDeletion() ? 0 : record.getByteCount())
-                    - (superseded == null ? 0 : superseded.getByteCount());
-        }
-        chain.add(new DecodedEntry(entry.getIndex(), entry.getByteCount(), records));
-        chainBytes += entry.getByteCount();
-        lastIndex = entry.getIndex();
-        lastDigest = entry.digest();
     }
 }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /** The other three replicas, and the local time of the present step, which counts from the first. */
 final class Peers {
-    /** A longer gap between two steps is this process's own stall, for which no peer is blamed. */
+    /** A longer gap between two steps is this process's own stall, for which no peer is penalized. */
     private static final long MAX_COUNTED_STEP_NS = MILLISECONDS.toNanos(20);
 
     private static final long SILENCE_TIMEOUT_NS = SECONDS.toNanos(1);

@@ -36,17 +36,17 @@ final class Recovery {
     private Set<Integer> absentIndexes = Set.of();
     private boolean isComplete;
 
-    Recovery(Replica replica, DiskContents disk) {
+    Recovery(Replica replica, IndexedDisk disk) {
         this.replica = replica;
-        isDamaged = disk.isDamaged();
-        hasLostData = replica.store().getState().getRefilling() || disk.state().getRestored();
-        shutdown = disk.state().getShutdown();
-        if (disk.state().hasShutdown()) {
+        isDamaged = disk.isDamaged;
+        hasLostData = replica.store().getState().getRefilling() || disk.state.getRestored();
+        shutdown = disk.state.getShutdown();
+        if (disk.state.hasShutdown()) {
             replica.peers()
                     .getAll()
                     .forEach(peer -> peer.restoreIncarnation(shutdown.getIncarnations(peer.getIndex())));
         }
-        lastPriorGeneration = disk.state().getGeneration();
+        lastPriorGeneration = disk.state.getGeneration();
     }
 
     boolean isComplete() {

@@ -10,7 +10,7 @@ record Replica(
         BaseLoader base,
         Accusation accusation,
         long minChainBytes) {
-    static Replica create(int self, DiskContents disk, Keyring keyring, Effects effects, long minChainBytes) {
+    static Replica create(int self, IndexedDisk disk, Keyring keyring, Effects effects, long minChainBytes) {
         Peers peers = new Peers(self, effects);
         Certifier certifier = new Certifier(peers, keyring);
         Store store = new Store(peers, certifier, effects, disk);

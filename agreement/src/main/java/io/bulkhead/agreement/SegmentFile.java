@@ -1,6 +1,8 @@
 package io.bulkhead.agreement;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import io.bulkhead.agreement.wire.DiskRecord;
 import io.bulkhead.agreement.wire.DiskState;
 import io.bulkhead.agreement.wire.StoreEntry;
@@ -67,7 +69,10 @@ final class SegmentFile {
                         + ", but this release reads only versions " + OLDEST_FORMAT_VERSION + " to " + FORMAT_VERSION
                         + "; use the release that wrote it");
             }
-            records.add(DiskRecord.parser().parseFrom(input.array(), offset + 1, length - 1));
+            CodedInputStream frame = UnsafeByteOperations.unsafeWrap(input.array(), offset + 1, length - 1)
+                    .newCodedInput();
+            frame.enableAliasing(true);
+            records.add(DiskRecord.parser().parseFrom(frame));
             input.position(offset + length + Integer.BYTES);
         }
         return new Frames(records, !input.hasRemaining());
@@ -80,10 +85,12 @@ final class SegmentFile {
         for (DiskRecord record : records) {
             if (record.hasState()) {
                 state = record.getState();
-            } else {
-                entries.put(Entry.of(record.getEntry()).digest(), record.getEntry());
             }
         }
+        records.parallelStream()
+                .filter(record -> !record.hasState())
+                .map(record -> Entry.of(record.getEntry()))
+                .forEachOrdered(entry -> entries.put(entry.digest(), entry.content()));
         List<StoreEntry> chain = new ArrayList<>();
         ByteString digest = state.getTip().getStatement().getDigest();
         long firstIndex = 1;

@@ -16,12 +16,16 @@ import org.jspecify.annotations.Nullable;
  * replica can prove its tip to the others and a liar cannot invent one.
  */
 final class Store {
+    /** A replica that copies this many entries after its start is a witness, and has no use for the disk's index. */
+    private static final int MAX_UNINDEXED_ENTRY_COUNT = 64;
+
     private final Peers peers;
     private final Certifier certifier;
     private final Effects effects;
-    private final EntryChain chain = new EntryChain();
+    private final EntryChain chain;
     private final EntryDownload download;
     private List<StoreEntry> unwrittenEntries = new ArrayList<>();
+    private StoreIndex diskIndex;
     private DiskState state;
     private DiskState durableState;
     private @Nullable DiskState writtenState;
@@ -29,23 +33,29 @@ final class Store {
     private @Nullable Certificate downloadTarget;
     private Certificate tipEndorsement = Certificate.getDefaultInstance();
 
-    Store(Peers peers, Certifier certifier, Effects effects, DiskContents disk) {
+    Store(Peers peers, Certifier certifier, Effects effects, IndexedDisk disk) {
         this.peers = peers;
         this.certifier = certifier;
         this.effects = effects;
-        state = disk.state().toBuilder()
+        state = disk.state.toBuilder()
                 .clearShutdown()
-                .setRefilling(disk.state().getRefilling() || disk.state().equals(DiskState.getDefaultInstance()))
+                .setRefilling(disk.state.getRefilling() || disk.state.equals(DiskState.getDefaultInstance()))
                 .build();
-        durableState = disk.state();
-        chain.moveTo(
-                state.getTip().getStatement().getIndex(),
-                disk.entries().stream().map(Entry::of).toList());
+        durableState = disk.state;
+        chain = disk.chain;
+        diskIndex = disk.index;
         download = new EntryDownload(peers, chain);
     }
 
     EntryChain getChain() {
         return chain;
+    }
+
+    /** Returns an index of {@code base}. After a restart, that of the disk has most of it. */
+    StoreIndex createIndex(EntryChain base) {
+        StoreIndex index = diskIndex.moveTo(base);
+        diskIndex = new StoreIndex();
+        return index;
     }
 
     DiskState getState() {
@@ -75,6 +85,10 @@ final class Store {
     /** {@code added} has the entries of the chain of {@code tip} that the present chain lacks. */
     void advanceTip(Certificate tip, List<Entry> added) {
         chain.moveTo(tip.getStatement().getIndex(), added);
+        if (diskIndex.getLastIndex() > 0
+                && chain.getLastIndex() > diskIndex.getLastIndex() + MAX_UNINDEXED_ENTRY_COUNT) {
+            diskIndex = new StoreIndex();
+        }
         added.forEach(entry -> unwrittenEntries.add(entry.content()));
         state = state.toBuilder().setTip(tip).clearRestored().build();
     }

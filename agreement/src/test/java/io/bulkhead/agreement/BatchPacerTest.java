@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchPacerTest {
     @ParameterizedTest
-    @CsvSource({"1, 250", "50, 40"})
+    @CsvSource({"1, 100", "50, 40"})
     void rateFollowsTheVoteDelay(long voteDelayMs, int expectedCount) {
         BatchPacer pacer = new BatchPacer();
 
@@ -31,6 +31,6 @@ class BatchPacerTest {
             pacer.recordBatch(0);
         }
 
-        assertThat(pacer.getAllowedNs()).isEqualTo(MILLISECONDS.toNanos(4));
+        assertThat(pacer.getAllowedNs()).isEqualTo(MILLISECONDS.toNanos(10));
     }
 }

@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +45,34 @@ class EntryBuilderTest {
                 .isLessThan(2 * (MIN_CHAIN_BYTES + 2 * liveBytes) + 2 * 220L * writesPerAppend);
         assertThat(new EntryBuilder(2, chain, MIN_CHAIN_BYTES).copyContents().getTable(255))
                 .isEqualTo(expected);
+    }
+
+    /** Replicas restart from disks that end at different entries of the generation's base, or on another branch. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 5, 100})
+    void indexOfAnEarlierChainBuildsTheSameEntries(int laterCount) {
+        SplittableRandom random = new SplittableRandom(1);
+        Supplier<List<Write>> writes = () -> List.of(
+                new Write(1, random.nextLong(20), StringValue.of("x".repeat(random.nextInt(2_000)))),
+                new Write(1, random.nextLong(20), null));
+        Stream.generate(writes).limit(100).forEach(this::append);
+        StoreIndex earlier = new StoreIndex().moveTo(chain);
+        StoreIndex branch = new StoreIndex().moveTo(chain);
+        new EntryBuilder(1, branch, MIN_CHAIN_BYTES).buildEntry(new EncodedWrites(writes.get()));
+        Stream.generate(writes).limit(laterCount).forEach(this::append);
+
+        List<EntryBuilder> builders = Stream.of(new StoreIndex(), earlier, branch)
+                .map(index -> new EntryBuilder(2, index.moveTo(chain), MIN_CHAIN_BYTES))
+                .toList();
+
+        for (int count = 0; count < 50; count++) {
+            List<Write> next = writes.get();
+            assertThat(builders.stream()
+                            .map(each ->
+                                    each.buildEntry(new EncodedWrites(next)).digest())
+                            .distinct())
+                    .hasSize(1);
+        }
     }
 
     @Test

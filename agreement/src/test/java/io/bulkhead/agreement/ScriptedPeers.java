@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.bulkhead.agreement.wire.Certificate;
-import io.bulkhead.agreement.wire.DiskState;
 import io.bulkhead.agreement.wire.Proposal;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.SignedInput;
@@ -32,13 +31,7 @@ final class ScriptedPeers implements Keyring, Effects, Application {
     long committedAppendCount = -1;
 
     private final Agreement agreement = new Agreement(
-            0,
-            new DiskContents(DiskState.getDefaultInstance(), List.of(), false),
-            this,
-            this,
-            this,
-            INCARNATION,
-            new Agreement.Settings(""));
+            0, new IndexedDisk(DiskContents.EMPTY), this, this, this, INCARNATION, new Agreement.Settings(""));
     private final Map<Integer, Status.Builder> statuses = new TreeMap<>();
     private Status ownStatus = Status.getDefaultInstance();
     private boolean isWriting;

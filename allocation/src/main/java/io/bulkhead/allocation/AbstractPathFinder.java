@@ -27,7 +27,7 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
 
     /** Latencies between endpoints are not advertised, but the triangle inequality bounds them. */
     private int computeDirectBoundUs() {
-        // The inequality does not hold at an endpoint whose domain is barred from transit.
+        // The inequality does not hold at an endpoint whose domain is excluded from transit.
         if (!graph.view.isFullyAvailable(source.domain())) {
             return 0;
         }

@@ -18,17 +18,27 @@ public final class BlockSearch<T> {
         /** Copies the ledger, and returns a function for any thread that searches one of {@code demands} and returns its node count. */
         ToIntFunction<T> createSearcher(List<T> demands);
 
+        /** Precedes the admission of a block. */
+        default void prefetchResults(List<T> demands) {}
+
         /** Acts on the result of the search. If that no longer fits, {@link #pollDemands} must return {@code demand} again. */
         void admitDemand(T demand);
     }
 
     private static final int BLOCK_SIZE = 32;
 
+    /** Of the blocks that are admitted while others run. */
+    private static final int RUNNING_BLOCK_SIZE = 16;
+
     /** More blocks would search older ledgers, and choose more links that have become full. */
-    private static final int MAX_RUNNING_BLOCK_COUNT = 16;
+    private static final int MAX_RUNNING_BLOCK_COUNT = 12;
 
     private final Driver<T> driver;
     private final UnaryOperator<Runnable> forkTask;
+    private final ArrayDeque<Block> blocks = new ArrayDeque<>();
+
+    /** Of the blocks that {@link #admitSearches} has admitted last. */
+    private int nodesPerBlock = BLOCK_SIZE;
 
     /** @param forkTask may start a task on another thread, and returns its join */
     public BlockSearch(Driver<T> driver, UnaryOperator<Runnable> forkTask) {
@@ -38,11 +48,10 @@ public final class BlockSearch<T> {
 
     /** Runs until the driver has no demands, or starts no more blocks after {@code maxNodeCount}. A search counts as at least one node. */
     public void runSearches(int maxNodeCount) {
-        ArrayDeque<Block> blocks = new ArrayDeque<>();
         int nodeCount = 0;
         while (true) {
             List<T> demands = blocks.size() < MAX_RUNNING_BLOCK_COUNT && nodeCount < maxNodeCount
-                    ? driver.pollDemands(BLOCK_SIZE)
+                    ? driver.pollDemands(RUNNING_BLOCK_SIZE)
                     : List.of();
             if (!demands.isEmpty()) {
                 blocks.add(new Block(demands, blocks.isEmpty()));
@@ -54,10 +63,41 @@ public final class BlockSearch<T> {
         }
     }
 
+    /** Starts searches of about {@code nodeCount} nodes, less those that have not been admitted, and returns while they run. */
+    public void startSearches(int nodeCount) {
+        while (blocks.size() <= nodeCount / nodesPerBlock) {
+            List<T> demands = driver.pollDemands(BLOCK_SIZE);
+            if (demands.isEmpty()) {
+                return;
+            }
+            blocks.add(new Block(demands, false));
+        }
+    }
+
+    public boolean hasSearches() {
+        return !blocks.isEmpty();
+    }
+
+    /** Returns once the searches of {@link #startSearches} have finished. */
+    public void awaitSearches() {
+        blocks.forEach(Block::awaitTask);
+    }
+
+    /** Admits the searches of {@link #startSearches}. */
+    public void admitSearches() {
+        int blockCount = blocks.size();
+        int nodeCount = 0;
+        while (!blocks.isEmpty()) {
+            nodeCount += blocks.remove().admitDemands();
+        }
+        nodesPerBlock = blockCount == 0 ? BLOCK_SIZE : Math.max(BLOCK_SIZE, nodeCount / blockCount);
+    }
+
     private final class Block {
         private final List<T> demands;
         private final Runnable join;
         private int nodeCount;
+        private boolean isJoined;
 
         /** A block that {@code isJoinedNext} would gain nothing from another thread. */
         Block(List<T> demands, boolean isJoinedNext) {
@@ -67,9 +107,17 @@ public final class BlockSearch<T> {
             join = isJoinedNext ? task : forkTask.apply(task);
         }
 
+        void awaitTask() {
+            if (!isJoined) {
+                isJoined = true;
+                join.run();
+            }
+        }
+
         /** Returns the node count of the searches. */
         int admitDemands() {
-            join.run();
+            awaitTask();
+            driver.prefetchResults(demands);
             demands.forEach(driver::admitDemand);
             return nodeCount;
         }

@@ -84,6 +84,20 @@ final class CandidateSearch {
         return null;
     }
 
+    /** Returns whether a new path may use all links and domains of {@code path}. A survivor stays valid where it may not. */
+    boolean admitsPath(TopologyView view, PathRecord path) {
+        PathConstraints constraints = getConstraints();
+        IntPredicate admitsDomain = domain -> view.isFullyAvailable(domain)
+                && !view.hasSilentSwitches(domain)
+                && (demand.isEndDomain(domain) || !constraints.avoidsDomain(domain));
+        return !hasGroupPaths
+                && admitsDomain.test(demand.sourceDomain())
+                && path.getRoute().getLinksList().stream()
+                        .allMatch(link -> view.isUsable(link)
+                                && !constraints.avoidsLink(link)
+                                && admitsDomain.test(demand.topology().getToDomain(link)));
+    }
+
     @Nullable
     Candidate findPartner(TopologyView view, IntPredicate hasCapacity, PathRecord survivor, int maxLatencyUs) {
         return findPartner(createFinder(view, hasCapacity), survivor, maxLatencyUs);
@@ -205,7 +219,7 @@ final class CandidateSearch {
     private Refusal explainOmittedDomain(int region) {
         return Refusals.createRefusal(
                 RefusalReason.DOMAIN_UNAVAILABLE,
-                "paths may exist through a domain in " + getId(region) + " that is unavailable, barred or slow");
+                "paths may exist through a domain in " + getId(region) + " that is unavailable, excluded or slow");
     }
 
     /** Explains why {@link #findCandidate} returned null. */

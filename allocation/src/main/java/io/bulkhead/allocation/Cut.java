@@ -45,11 +45,13 @@ public final class Cut {
         conditionsOffset = 3 * directedLinks.cardinality();
         values = new long[conditionsOffset + 2 * conditions.size()];
         long bandwidthKbps = requests.demand().bandwidthKbps();
-        List<PathRecord> reversePaths = requests.related().reversePaths();
+        RelatedPaths related = requests.related();
+        List<PathRecord> creditedPaths = related.addReplacedPaths(requests.heldPaths());
+        List<PathRecord> reversePaths = related.addReplacedPaths(related.reversePaths());
         int index = 0;
         for (int link = directedLinks.nextSetBit(0); link >= 0; link = directedLinks.nextSetBit(link + 1)) {
             values[index++] = link;
-            values[index++] = bandwidthKbps - RequestFactory.sumCreditsKbps(requests.heldPaths(), link);
+            values[index++] = bandwidthKbps - RequestFactory.sumCreditsKbps(creditedPaths, link);
             values[index++] = requests.demand().spec().getBidirectional()
                     ? bandwidthKbps - RequestFactory.sumCreditsKbps(reversePaths, link ^ 1)
                     : Long.MIN_VALUE;

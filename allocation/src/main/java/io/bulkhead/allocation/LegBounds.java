@@ -40,13 +40,17 @@ final class LegBounds {
                 }
                 return;
             }
-            if (isExact && terminal < portCount) {
-                int terminalUs = latenciesUs[terminal];
+            if (!isExact || terminal >= portCount) {
+                return;
+            }
+            int terminalUs = latenciesUs[terminal];
+            if (areLegsInbound != isInbound) {
                 for (int port = 0; port < portCount; port++) {
-                    int boundUs = areLegsInbound == isInbound
-                            ? Latency.inferBoundUs(terminalUs, latenciesUs[port])
-                            : Latency.inferBoundUs(latenciesUs[port], terminalUs);
-                    legsUs[port] = Math.max(legsUs[port], boundUs);
+                    legsUs[port] = Math.max(legsUs[port], Latency.inferBoundUs(latenciesUs[port], terminalUs));
+                }
+            } else if (terminalUs != Latency.UNREACHABLE) {
+                for (int port = 0; port < portCount; port++) {
+                    legsUs[port] = Math.max(legsUs[port], Latency.inferBoundUs(terminalUs, latenciesUs[port]));
                 }
             }
         }

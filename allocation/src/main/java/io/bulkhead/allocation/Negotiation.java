@@ -46,18 +46,15 @@ public final class Negotiation implements RoundSearch {
             return new Options(
                     otherHeldPaths, survivor, singlePath, otherAvoidedDomains, avoidedLinks, keepsReservations);
         }
-
-        Options omitSurvivor() {
-            return new Options(heldPaths, null, singlePath, avoidedDomains, avoidedLinks, keepsReservations);
-        }
     }
 
     private final FlowSpec spec;
     private final Options options;
     private final RelatedPaths related;
-    private Shortage earlier = Shortage.NONE;
+    private CapacityDeficit earlier = CapacityDeficit.NONE;
     private Planner.@Nullable Lender lender;
     private boolean needsConditions;
+    private boolean mayOmitSurvivor;
     private @Nullable TopologyView outsideView;
     private @Nullable Planner planner;
     private CutLedger.Snapshot cuts = CutLedger.Snapshot.NONE;
@@ -74,7 +71,7 @@ public final class Negotiation implements RoundSearch {
     }
 
     /** Before the first {@code advance}, takes over what an earlier refusal of the flow has learned, if the search is the same. */
-    public void assumePremises(Shortage shortage) {
+    public void assumePremises(CapacityDeficit shortage) {
         earlier = shortage;
     }
 
@@ -86,6 +83,11 @@ public final class Negotiation implements RoundSearch {
     /** Before the first {@code advance}, has the children say under which conditions their corrections hold. */
     public void requestConditions() {
         needsConditions = true;
+    }
+
+    /** Before the first {@code advance}, has it seek only a new pair, unless the survivor crosses what a new path must avoid. */
+    void permitOmittingSurvivor() {
+        mayOmitSurvivor = true;
     }
 
     @Override
@@ -156,6 +158,9 @@ public final class Negotiation implements RoundSearch {
                     lender,
                     needsConditions,
                     outsideView);
+            if (mayOmitSurvivor) {
+                planner.omitSurvivorIfAdmitted(view);
+            }
         }
         return planner;
     }

@@ -8,23 +8,20 @@ import java.util.BitSet;
 public final class OutsideCosts {
     private OutsideCosts() {}
 
-    /** Returns the least latency between the far ends of every two ports of {@code region}, over its siblings. */
+    /**
+     * Returns the least latency between every two ports of {@code region}, over its siblings. It includes the links at both
+     * ports, which have no latency in the region's inventory.
+     */
     public static CostAdvertisement compute(TopologyView view, int region, BitSet avoidedDomains) {
-        BitSet barredDomains = (BitSet) avoidedDomains.clone();
-        barredDomains.set(region);
-        TopologyView siblings = view.withoutTransit(barredDomains);
+        BitSet excludedDomains = (BitSet) avoidedDomains.clone();
+        excludedDomains.set(region);
+        TopologyView siblings = view.withoutTransit(excludedDomains);
         int[] exits = view.topology.exits[region];
         CostAdvertisement.Builder costs = CostAdvertisement.newBuilder();
         for (int exit : exits) {
             costs.addPorts(exit >> 1);
             for (int otherExit : exits) {
-                int distanceUs = siblings.getDistancesUs(otherExit ^ 1)[exit];
-                costs.addPortLatenciesUs(
-                        distanceUs >= Latency.UNREACHABLE
-                                ? Latency.UNREACHABLE
-                                : distanceUs
-                                        - view.topology.getLatencyUs(exit)
-                                        - view.topology.getLatencyUs(otherExit));
+                costs.addPortLatenciesUs(Math.min(Latency.UNREACHABLE, siblings.getDistancesUs(otherExit ^ 1)[exit]));
             }
         }
         return costs.build();

@@ -41,6 +41,11 @@ final class PathConstraints {
         return hasNode(Kind.DOMAIN, domain);
     }
 
+    /** Ignores the SRLGs and port groups that it avoids. */
+    boolean avoidsLink(int directedLink) {
+        return hasNode(Kind.LINK, directedLink >> 1);
+    }
+
     boolean avoidsSrlg(int srlg) {
         return hasNode(Kind.SRLG, srlg);
     }

@@ -52,7 +52,7 @@ final class Planner {
     /** The directed boundary links that count as full, whatever their residual. */
     private final BitSet contestedLinks = new BitSet(0);
 
-    private final Shortage earlier;
+    private final CapacityDeficit earlier;
     private final @Nullable Lender lender;
     private final @Nullable TopologyView outsideView;
 
@@ -79,7 +79,7 @@ final class Planner {
             Demand demand,
             Options options,
             RelatedPaths related,
-            Shortage earlier,
+            CapacityDeficit earlier,
             @Nullable Lender lender,
             boolean needsConditions,
             @Nullable TopologyView outsideView) {
@@ -92,10 +92,10 @@ final class Planner {
         search = new CandidateSearch(demand, options, related, findings);
         survivor = search.needsPair() ? options.survivor() : null;
 
-        Shortage.Problem problem = earlier.problem;
+        CapacityDeficit.Problem problem = earlier.problem;
         boolean isSameProblem =
                 problem != null && problem.requests().equals(requests) && problem.isForPair() == search.needsPair();
-        this.earlier = isSameProblem ? earlier : Shortage.NONE;
+        this.earlier = isSameProblem ? earlier : CapacityDeficit.NONE;
         if (isSameProblem && problem != null) {
             search.hints.copyFrom(problem.hints());
         }
@@ -115,6 +115,14 @@ final class Planner {
                         .filter(premise -> survivor == null || premise.bounds().isUnconditional())
                         .toList(),
                 survivor == null ? earlier.problem.srlgConflicts() : List.of());
+    }
+
+    /** Precedes the first advance. If a new path may be equal to the survivor, the lack of a pair proves the lack of a partner. */
+    void omitSurvivorIfAdmitted(TopologyView view) {
+        if (survivor != null && search.admitsPath(view, survivor)) {
+            survivor = null;
+            assumePremises();
+        }
     }
 
     void discardHolds() {
@@ -181,7 +189,8 @@ final class Planner {
         }
         if (askCount++ >= maxRoundCount) {
             String detail = "the domains agreed on no paths in " + maxRoundCount + " rounds";
-            return new Step.Refused(Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), Shortage.NONE, true);
+            return new Step.Refused(
+                    Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), CapacityDeficit.NONE, true);
         }
         return askDomains(view, next);
     }
@@ -308,7 +317,7 @@ final class Planner {
     }
 
     /** Keeps only what the failed search has met. */
-    private Shortage createShortage(TopologyView view, Obstacles obstacles, @Nullable Refusal refusal) {
+    private CapacityDeficit createShortage(TopologyView view, Obstacles obstacles, @Nullable Refusal refusal) {
         List<Premise> premises =
                 findings.listPremises(obstacles, domain -> PremiseScope.findScope(requests, view, domain));
         List<Cut.ChildCondition> conditions = Stream.concat(
@@ -316,8 +325,8 @@ final class Planner {
                                 .map(premise -> new Cut.ChildCondition(premise.getDomain(), premise.conditionId())),
                         findings.streamOtherConditions())
                 .toList();
-        return new Shortage(
-                new Shortage.Problem(
+        return new CapacityDeficit(
+                new CapacityDeficit.Problem(
                         requests, options, search.needsPair(), List.copyOf(findings.srlgConflicts), search.hints),
                 new Cut(requests, obstacles.fullLinks, conditions),
                 premises,
@@ -330,7 +339,7 @@ final class Planner {
         answered = candidate != null && !candidate.lacksAnswers() ? candidate : null;
         Step step = answered == null ? null : readAnswers(answered, view);
         Refusal refusal = step == null ? search.checkEndDomains(view) : null;
-        return refusal == null ? step : new Step.Refused(refusal, Shortage.NONE, false);
+        return refusal == null ? step : new Step.Refused(refusal, CapacityDeficit.NONE, false);
     }
 
     private @Nullable Candidate findShorterCandidate(TopologyView view, IntPredicate hasCapacity, Candidate held) {

@@ -49,7 +49,7 @@ public final class PremisePool {
     private final List<Entry> unpublished = new ArrayList<>();
 
     /** Adds the premises of a refusal at {@code rank}. Its requests must have admitted all of the children's links. */
-    public void addPremises(Shortage shortage, int rank) {
+    public void addPremises(CapacityDeficit shortage, int rank) {
         for (Premise premise : shortage.premises) {
             PremiseScope scope = premise.isCapacityLimited() ? premise.scope() : null;
             if (scope != null && premise.reachability() != null) {
@@ -95,6 +95,11 @@ public final class PremisePool {
         entry.isRemoved = true;
         entriesByScope.computeIfPresent(
                 entry.scope, (scope, siblings) -> siblings.remove(entry) && siblings.isEmpty() ? null : siblings);
+    }
+
+    /** Returns whether {@link #publishPremises} has anything to do. */
+    public boolean hasPremises() {
+        return !entries.isEmpty() || !unpublished.isEmpty();
     }
 
     boolean isEmpty() {

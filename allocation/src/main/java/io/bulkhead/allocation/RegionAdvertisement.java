@@ -27,19 +27,19 @@ public final class RegionAdvertisement {
         linkDistancesUs = new int[topology.exits[topology.getOutsideDomain()].length][];
     }
 
-    /** {@code barredDomains} carry no transit. The result never has a latency that the group above would reject. */
-    public static CostAdvertisement compute(TopologyView view, BitSet barredDomains) {
-        CostAdvertisement.Builder costs = computeCosts(view, barredDomains);
+    /** {@code excludedDomains} carry no transit. The result never has a latency that the group above would reject. */
+    public static CostAdvertisement compute(TopologyView view, BitSet excludedDomains) {
+        CostAdvertisement.Builder costs = computeCosts(view, excludedDomains);
         TopologyView silentView = view.findViewWithSilentSwitches();
-        return (silentView == null ? costs : costs.setWithSilentSwitches(computeCosts(silentView, barredDomains)))
+        return (silentView == null ? costs : costs.setWithSilentSwitches(computeCosts(silentView, excludedDomains)))
                 .build();
     }
 
-    private static CostAdvertisement.Builder computeCosts(TopologyView view, BitSet barredDomains) {
+    private static CostAdvertisement.Builder computeCosts(TopologyView view, BitSet excludedDomains) {
         RegionAdvertisement builder = new RegionAdvertisement(view);
-        builder.addPortCosts(barredDomains);
+        builder.addPortCosts(excludedDomains);
         builder.addAccessCosts();
-        boolean omitsDomains = !barredDomains.isEmpty()
+        boolean omitsDomains = !excludedDomains.isEmpty()
                 || view.topology.getInventory().getDomainsList().stream()
                         .anyMatch(child -> !view.isFullyAvailable(child.getNumber()));
         return builder.advertisement.setOmitsDomains(omitsDomains);
@@ -52,12 +52,12 @@ public final class RegionAdvertisement {
                 .toArray();
     }
 
-    private void addPortCosts(BitSet barredDomains) {
+    private void addPortCosts(BitSet excludedDomains) {
         int outside = topology.getOutsideDomain();
         int[] entries = topology.exits[outside];
         for (int row = 0; row < entries.length; row++) {
             advertisement.addPorts(entries[row] >> 1);
-            linkDistancesUs[row] = view.computeDistancesUs(entries[row], barredDomains);
+            linkDistancesUs[row] = view.computeDistancesUs(entries[row], excludedDomains);
             for (int column = 0; column < entries.length; column++) {
                 advertisement.addPortLatenciesUs(Math.max(
                         linkDistancesUs[row][entries[column] ^ 1], topology.getLightLatencyUs(outside, row, column)));

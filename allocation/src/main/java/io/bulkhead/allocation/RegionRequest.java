@@ -72,6 +72,17 @@ public final class RegionRequest {
                             ? new GroupPath(topology.getOutsideDomain(), 0, part, sharing)
                             : new GroupPath(source.getDomain(), source.getNumber(), part, sharing));
         }
+        List<GroupPath> replacedPaths = new ArrayList<>(0);
+        for (LegCredit credit : message.getCreditsList()) {
+            EndpointEntry source = topology.findEndpoint(message.getGroupLegSourcesOrDefault(credit.getLegId(), -1));
+            if (source != null && ingressPaths == null) {
+                PathRecord.Builder part = createPart(credit.getLegId(), findLeg.apply(credit.getLegId()));
+                replacedPaths.add(new GroupPath(
+                        source.getDomain(),
+                        source.getNumber(),
+                        part.setBandwidthKbps(credit.getBandwidthKbps()).build()));
+            }
+        }
         requests = new RequestFactory(
                 demand,
                 ingressPaths != null ? ingressPaths : resolveCredits(message.getCreditsList(), findLeg),
@@ -79,7 +90,8 @@ public final class RegionRequest {
                         reverseIngressPaths != null
                                 ? reverseIngressPaths
                                 : resolveCredits(message.getReverseCreditsList(), findLeg),
-                        groupPaths),
+                        groupPaths,
+                        replacedPaths),
                 message.getKeepsReservations());
         isImpossible |= getExcludedDomains().stream().anyMatch(demand::isEndDomain);
     }
@@ -147,11 +159,12 @@ public final class RegionRequest {
                 : PathRecord.newBuilder().setRoute(leg.route());
     }
 
-    private static List<PathRecord> resolveCredits(List<LegCredit> credits, LongFunction<@Nullable RegionLeg> findLeg) {
+    /** Omits the credits for other flows' paths that start in this region. */
+    private List<PathRecord> resolveCredits(List<LegCredit> credits, LongFunction<@Nullable RegionLeg> findLeg) {
         List<PathRecord> parts = new ArrayList<>(credits.size());
         for (LegCredit credit : credits) {
             RegionLeg leg = findLeg.apply(credit.getLegId());
-            if (leg != null || credit.getFirstLeg()) {
+            if ((leg != null || credit.getFirstLeg()) && !message.containsGroupLegSources(credit.getLegId())) {
                 parts.add(createPart(credit.getLegId(), leg)
                         .setBandwidthKbps(credit.getBandwidthKbps())
                         .build());
@@ -176,7 +189,8 @@ public final class RegionRequest {
     /** Returns the bandwidth of one direction's reservations on {@code directedLink} that the request may use. */
     public long getCreditKbps(int directedLink, boolean isReverse) {
         RelatedPaths related = requests.related();
-        return RequestFactory.sumCreditsKbps(isReverse ? related.reversePaths() : requests.heldPaths(), directedLink);
+        return RequestFactory.sumCreditsKbps(
+                related.addReplacedPaths(isReverse ? related.reversePaths() : requests.heldPaths()), directedLink);
     }
 
     boolean isImpossible() {

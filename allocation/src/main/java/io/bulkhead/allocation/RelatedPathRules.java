@@ -43,6 +43,7 @@ final class RelatedPathRules {
                         RequestFactory.createCredit(path.record(), legId).build();
                 request.addCredits(credit).addReverseCredits(credit);
             });
+            addSource(request, demand, path, domain);
         }
         for (GroupPath path : related.groupPaths()) {
             demand.topology().visitLegs(path.sourceDomain(), path.record(), domain, request::addGroupLegIds);
@@ -52,10 +53,15 @@ final class RelatedPathRules {
             } else if (path.sharing() == Sharing.NAMED_SRLGS) {
                 request.setIgnoresGroupSrlgs(true);
             }
-            if (domain == path.sourceDomain() && demand.topology().isRegion(domain)) {
-                request.putGroupLegSources(path.record().getFirstLegId(), path.sourceEndpoint())
-                        .putGroupLegSources(path.record().getRoute().getPrefixId(), path.sourceEndpoint());
-            }
+            addSource(request, demand, path, domain);
+        }
+    }
+
+    /** A region cannot tell from its ID which child has a first leg. */
+    private static void addSource(LegRequest.Builder request, Demand demand, GroupPath path, int domain) {
+        if (domain == path.sourceDomain() && demand.topology().isRegion(domain)) {
+            request.putGroupLegSources(path.record().getFirstLegId(), path.sourceEndpoint())
+                    .putGroupLegSources(path.record().getRoute().getPrefixId(), path.sourceEndpoint());
         }
     }
 }

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  *
  * @param reversePaths the present reservations of the reverse direction of a bidirectional flow
  * @param groupPaths the paths of the other members of the flow's diversity group
- * @param replacedPaths for a what-if: the paths of a flow with another match that the request would remove. Both
+ * @param replacedPaths other flows' paths that the request would remove, in a what-if or by preemption. Both
  *     directions may use their bandwidth
  */
 public record RelatedPaths(List<PathRecord> reversePaths, List<GroupPath> groupPaths, List<GroupPath> replacedPaths) {

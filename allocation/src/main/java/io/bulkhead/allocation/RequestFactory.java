@@ -53,7 +53,16 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
     private boolean hasFullCredit(List<PathRecord> paths, int directedLink) {
         for (PathRecord path : paths) {
             if (Integer.toUnsignedLong(path.getBandwidthKbps()) >= demand.bandwidthKbps()
-                    && path.getRoute().getLinksList().contains(directedLink)) {
+                    && hasLink(path.getRoute(), directedLink)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasLink(RouteRecord route, int directedLink) {
+        for (int index = 0; index < route.getLinksCount(); index++) {
+            if (route.getLinks(index) == directedLink) {
                 return true;
             }
         }

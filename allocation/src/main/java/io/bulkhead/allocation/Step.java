@@ -48,7 +48,7 @@ public sealed interface Step {
     record Answered(LegAnswer answer, List<RegionLeg> legs, List<RegionLeg> reverseLegs) implements Step {}
 
     /** The flow has no compliant paths. More capacity in {@code shortage} might change that, and so might {@link Negotiation#extendLimits} if {@code hasReachedLimit}. */
-    record Refused(Refusal refusal, Shortage shortage, boolean hasReachedLimit) implements Step {
+    record Refused(Refusal refusal, CapacityDeficit shortage, boolean hasReachedLimit) implements Step {
         public boolean capacityLimited() {
             return !shortage.isEmpty();
         }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class TopologyView {
     final BoundaryTopology topology;
     private final @Nullable DomainCosts[] costs;
-    private final BitSet barredDomains;
+    private final BitSet unconfirmedLinks;
+    private final BitSet excludedDomains;
 
     /** Stands for this view in caches, which must not keep it alive. */
     final Object id = new Object();
@@ -39,9 +40,20 @@ public final class TopologyView {
         this(topology, costs, usableLinks, new BitSet());
     }
 
+    /** @param unconfirmedLinks those that are neither up nor down, which the caller must not change */
+    public TopologyView(
+            BoundaryTopology topology, @Nullable DomainCosts[] costs, BitSet usableLinks, BitSet unconfirmedLinks) {
+        this(topology, costs, usableLinks, unconfirmedLinks, new BitSet());
+    }
+
     private TopologyView(
-            BoundaryTopology topology, @Nullable DomainCosts[] costs, BitSet usableLinks, BitSet barredDomains) {
-        this.barredDomains = barredDomains;
+            BoundaryTopology topology,
+            @Nullable DomainCosts[] costs,
+            BitSet usableLinks,
+            BitSet unconfirmedLinks,
+            BitSet excludedDomains) {
+        this.unconfirmedLinks = unconfirmedLinks;
+        this.excludedDomains = excludedDomains;
         this.topology = topology;
         this.costs = costs.clone();
         if (topology.getOutsideDomain() != BoundaryTopology.NO_DOMAIN && costs[topology.getOutsideDomain()] == null) {
@@ -65,14 +77,14 @@ public final class TopologyView {
      * faster in it, because its estimates do not lead them there.
      */
     public TopologyView withoutTransit(BitSet domains) {
-        return new TopologyView(topology, costs, copyUsableLinks(), domains);
+        return new TopologyView(topology, costs, copyUsableLinks(), unconfirmedLinks, domains);
     }
 
     /** Returns a region's view with transit through its outside domain. */
     public TopologyView withOutsideCosts(DomainCosts outsideCosts) {
         @Nullable DomainCosts[] allCosts = costs.clone();
         allCosts[topology.getOutsideDomain()] = outsideCosts;
-        return new TopologyView(topology, allCosts, copyUsableLinks(), barredDomains);
+        return new TopologyView(topology, allCosts, copyUsableLinks(), unconfirmedLinks, excludedDomains);
     }
 
     private BitSet copyUsableLinks() {
@@ -132,7 +144,7 @@ public final class TopologyView {
         @Nullable DomainCosts[] bestCosts = listCostsWithSilentSwitches();
         return Arrays.equals(costs, bestCosts)
                 ? null
-                : new TopologyView(topology, bestCosts, copyUsableLinks(), barredDomains);
+                : new TopologyView(topology, bestCosts, listLinksWithSilentSwitches(), new BitSet(), excludedDomains);
     }
 
     private @Nullable DomainCosts[] listCostsWithSilentSwitches() {
@@ -142,8 +154,18 @@ public final class TopologyView {
         return bestCosts;
     }
 
-    private TopologyView createOptimisticView() {
+    /** A silent switch sends no token, so its boundary links are unconfirmed. */
+    private BitSet listLinksWithSilentSwitches() {
         BitSet links = copyUsableLinks();
+        unconfirmedLinks.stream()
+                .filter(link -> hasSilentSwitches(topology.getFromDomain(2 * link))
+                        || hasSilentSwitches(topology.getToDomain(2 * link)))
+                .forEach(links::set);
+        return links;
+    }
+
+    private TopologyView createOptimisticView() {
+        BitSet links = listLinksWithSilentSwitches();
         @Nullable DomainCosts[] bestCosts = listCostsWithSilentSwitches();
         for (int domain = 0; domain < costs.length; domain++) {
             if (!isFullyAvailable(domain)) {
@@ -153,7 +175,7 @@ public final class TopologyView {
                 Arrays.stream(topology.exits[domain]).forEach(exit -> links.set(exit >> 1));
             }
         }
-        return Arrays.equals(costs, bestCosts) && barredDomains.isEmpty()
+        return Arrays.equals(costs, bestCosts) && excludedDomains.isEmpty()
                 ? this
                 : new TopologyView(topology, bestCosts, links);
     }
@@ -163,7 +185,7 @@ public final class TopologyView {
         int[] distances = distancesUs.get(targetLink);
         if (distances == null) {
             // Threads that race compute the same result, which is cheaper than making one wait.
-            int[] reversedUs = computeDistancesUs(targetLink ^ 1, barredDomains);
+            int[] reversedUs = computeDistancesUs(targetLink ^ 1, excludedDomains);
             distances = new int[linkLatenciesUs.length];
             Arrays.setAll(distances, link -> reversedUs[link ^ 1]);
             distancesUs.set(targetLink, distances);

@@ -24,7 +24,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Whatever one domain answers, a negotiation ends, blames no other domain, and finds the paths that avoid it. */
+/** Whatever one domain answers, a negotiation ends, penalizes no other domain, and finds the paths that avoid it. */
 class FalseAnswerTest {
     private static final int SEED_COUNT = Integer.getInteger("bulkhead.routing.seeds", 1000);
     private static final int FLOW_COUNT = 10;

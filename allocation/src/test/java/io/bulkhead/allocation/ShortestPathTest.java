@@ -75,7 +75,8 @@ class ShortestPathTest {
     }
 
     private static boolean isRefusedByItsShortageAlone(SimulatedNetwork simulation, FlowSpec spec) {
-        Shortage shortage = ((Step.Refused) advanceOnce(simulation, spec, simulation.boundaryResidualsKbps)).shortage();
+        CapacityDeficit shortage =
+                ((Step.Refused) advanceOnce(simulation, spec, simulation.boundaryResidualsKbps)).shortage();
         long[] residualsKbps = new long[simulation.boundaryResidualsKbps.length];
         Arrays.setAll(residualsKbps, link -> shortage.cut.hasDirectedLink(link) ? 0 : 1);
         return advanceOnce(simulation, spec, residualsKbps) instanceof Step.Refused;

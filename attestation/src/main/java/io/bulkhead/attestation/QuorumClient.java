@@ -144,6 +144,8 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
         if (replica != null && message.hasOffer()) {
             links.setOffer(connection, message.getOffer());
             updateSession();
+        } else if (replica != null && message.getHasBacklog()) {
+            stallTimer.recordBacklog(replica);
         } else if (replica != null && session != null) {
             session.clocks.recordTimes(replica, message);
             session.addOutput(replica, message.getOutput());

@@ -18,6 +18,10 @@ final class StallTimer {
     /** As long as the replicas remember a lost connection. */
     private static final long LOSS_LIFETIME_TICKS = 30_000 / QuorumClient.TICK_INTERVAL_MS;
 
+    /** Covers one late report. */
+    private static final long BACKLOG_LIFETIME_TICKS = 2_500 / QuorumClient.TICK_INTERVAL_MS;
+
+    private final Map<String, Long> backlogTicksByReplica = new HashMap<>();
     private final Set<String> reconnectedReplicas = new HashSet<>();
     private final Map<String, Long> lossTicksByReplica = new HashMap<>();
     private long tickCount;
@@ -35,6 +39,11 @@ final class StallTimer {
 
     void recordProgress() {
         stalledTicks = 0;
+    }
+
+    /** While more replicas report a backlog than may lie, no message need be lost, and the longest timeout applies. */
+    void recordBacklog(String replica) {
+        backlogTicksByReplica.put(replica, tickCount);
     }
 
     /** A lost message is the likelier cause of a stall once more replicas have reconnected than may lie. */
@@ -59,7 +68,9 @@ final class StallTimer {
         if (timelyTicks >= MAX_TIMEOUT_TICKS) {
             timeoutTicks = MIN_TIMEOUT_TICKS;
         }
-        if (stalledTicks <= timeoutTicks) {
+        backlogTicksByReplica.values().removeIf(tick -> tickCount - tick > BACKLOG_LIFETIME_TICKS);
+        boolean hasBacklog = backlogTicksByReplica.size() >= QuorumClient.QUORUM_SIZE;
+        if (stalledTicks <= (hasBacklog ? MAX_TIMEOUT_TICKS : timeoutTicks)) {
             return false;
         }
         timeoutTicks = Math.min(2 * timeoutTicks, MAX_TIMEOUT_TICKS);

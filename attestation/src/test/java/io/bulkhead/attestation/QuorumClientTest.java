@@ -168,6 +168,16 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
     }
 
     @Test
+    void backlogOfTwoReplicasGivesASessionTheLongestTimeout() {
+        assertThat(measureStallTimeoutMs(first, second)).isEqualTo(40_000);
+    }
+
+    @Test
+    void backlogOfOneReplicaGivesASessionNoMoreTime() {
+        assertThat(measureStallTimeoutMs(liar)).isEqualTo(5_000);
+    }
+
+    @Test
     void reconnectionOfTwoReplicasResetsTheTimeout() {
         measureStallTimeoutMs();
 
@@ -232,10 +242,13 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
         events.add("disconnected");
     }
 
-    private long measureStallTimeoutMs() {
+    private long measureStallTimeoutMs(FakeReplica... backloggedReplicas) {
         long number = first.getLastInput().getSession();
         long tickCount = 0;
         for (; first.getLastInput().getSession() == number; tickCount++) {
+            for (FakeReplica replica : backloggedReplicas) {
+                replica.deliver(ReplicaOutput.newBuilder().setHasBacklog(true));
+            }
             client.tick();
             runTasks();
         }

@@ -6,6 +6,7 @@ import io.bulkhead.cli.api.ContingencyCommand;
 import io.bulkhead.cli.api.DomainCommand;
 import io.bulkhead.cli.api.DrainCommand;
 import io.bulkhead.cli.api.FlowCommand;
+import io.bulkhead.cli.api.LoginCommand;
 import io.bulkhead.cli.api.OrphanCommand;
 import io.bulkhead.cli.api.StatusCommand;
 import io.bulkhead.cli.api.TokenCommand;
@@ -17,13 +18,14 @@ import io.bulkhead.cli.deployment.InitCommand;
 import io.bulkhead.cli.deployment.NetworkCommand;
 import io.bulkhead.cli.deployment.ReplicaCommand;
 import io.bulkhead.cli.deployment.RestoreCommand;
+import io.bulkhead.cli.deployment.SiteCommand;
 import io.bulkhead.cli.deployment.UpgradeCommand;
 import io.bulkhead.cli.lab.BenchCommand;
 import io.bulkhead.cli.lab.DemoCommand;
 import io.bulkhead.cli.lab.LabCommand;
 import io.bulkhead.cli.switchcheck.SwitchCommand;
 import java.io.PrintWriter;
-import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import picocli.CommandLine;
@@ -52,6 +54,7 @@ public final class Main {
             ContingencyCommand.class,
             AlarmCommand.class,
             OrphanCommand.class,
+            LoginCommand.class,
             TokenCommand.class,
             AuditCommand.class,
             TestCommand.class,
@@ -60,6 +63,7 @@ public final class Main {
             NetworkCommand.class,
             CertificateCommand.class,
             ReplicaCommand.class,
+            SiteCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             UpgradeCommand.class,
@@ -107,8 +111,8 @@ public final class Main {
         CommandLine root = new CommandLine(new Main());
         subcommands.forEach(root::addSubcommand);
         ErrorReporter errorReporter = new ErrorReporter();
-        // Picocli's own writer would hide the errors of System.out from checkError.
-        return root.setOut(new PrintWriter(System.out, true, Charset.defaultCharset()))
+        // Picocli's own writer would hide the errors of System.out from checkError. Exports are UTF-8 in any locale.
+        return root.setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
                 .setExecutionStrategy(Main::executeCommand)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(errorReporter)

@@ -88,6 +88,22 @@ final class ApiCommandsIT {
     }
 
     @Test
+    void exportsAndImportsAPreemptibleFlow() throws IOException {
+        String put = "flow put camera --port 5004 --max-latency-us 50000 --preemptible" + PUT_OPTIONS;
+        assertThat(runApiCommand(1, put + " --pinned")).contains("preemptible", "pinned");
+        runApiCommand(0, put);
+        Path exported = root.resolve("preemptible.csv");
+        runApiCommand(0, "flow export --search camera", exported);
+        runApiCommand(0, "flow delete camera");
+
+        assertThat(runApiCommand(0, "flow import --wait 60s", exported)).contains("1 installed");
+        assertThat(readJson("flow get camera").path("spec").path("preemptible").asBoolean())
+                .isTrue();
+        assertThat(runApiCommand(0, "flow get camera")).containsPattern("preemptible +yes");
+        runApiCommand(0, "flow delete camera");
+    }
+
+    @Test
     void reportsEachReceiverOfAStream() throws IOException {
         String put = "flow put values --replace --source pmu --group-ip 239.1.1.1 --protocol udp --port 9 --wait 60s"
                 + " --bandwidth-kbps 64 --max-latency-us 50000 ";
@@ -106,6 +122,14 @@ final class ApiCommandsIT {
         assertThat(runApiCommand(1, "flow switchover values")).contains("destination", "required");
         runApiCommand(0, "flow switchover values --destination pdc");
         assertThat(runApiCommand(0, "flow history values")).contains("pdc", "installed");
+
+        assertThat(readJson("flow get values/pdc").path("paths")).hasSize(2);
+        assertThat(runApiCommand(0, "flow get values/pdc")).contains("values/pdc", "installed");
+        assertThat(readJson("flow trace values/pdc").path("paths")).hasSize(2);
+        assertThat(runApiCommand(0, "flow history values/pdc")).contains("installed");
+        runApiCommand(0, "flow switchover values/pdc");
+        assertThat(runApiCommand(1, "flow get values/pmu")).contains("no such flow");
+        assertThat(runApiCommand(0, "flow list")).contains("values");
         assertThat(runApiCommand(0, "flow delete values")).contains("Deleted values");
         assertThat(runApiCommand(0, "flow list")).doesNotContain("values");
     }

@@ -89,6 +89,7 @@ final class SiteLossIT {
 
                 servers.waitUntilReady(PARENTS);
                 assertThat(client.getJson("/v1/flows", Map.of()).path("flows")).hasSize(FLOW_COUNT);
+                assertThat(runCommand("replica", "force-recovery", replacement)).contains("has recovered");
             }
         }
     }

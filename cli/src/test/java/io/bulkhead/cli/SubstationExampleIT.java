@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs examples/substations on Open vSwitch, with stock programs on Linux hosts that have only an address and a default gateway. */
 @Timeout(900)
+@Tag("ovs")
 class SubstationExampleIT {
     private static final Path EXAMPLE = Path.of("../examples/substations");
     private static final String SCADA = "control-lan@10.9.1.10";

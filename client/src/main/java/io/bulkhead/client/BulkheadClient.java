@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Receivers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -108,7 +109,7 @@ public final class BulkheadClient implements AutoCloseable {
 
     private Flow fetchFlow(String id, Duration waitTimeout, boolean includesDeleted) throws IOException {
         byte[] body = gateways.sendRequest(
-                getFlowPath(id),
+                getReceiverPath(id),
                 Map.of("wait", waitTimeout.toMillis() + "ms", "include_deleted", Boolean.toString(includesDeleted)),
                 Gateways.RESPONSE_TIMEOUT.plus(waitTimeout),
                 request -> request);
@@ -205,6 +206,11 @@ public final class BulkheadClient implements AutoCloseable {
                         .header("If-Match", "\"" + revision + "\""));
     }
 
+    /** Returns the URL of the gateway that gets the next request, with a final slash. */
+    public String getGatewayUrl() {
+        return gateways.getCurrentUrl().toString();
+    }
+
     /** Reads any resource, such as {@code /v1/domains}. */
     public JsonNode getJson(String path, Map<String, String> parameters) throws IOException {
         return ApiJson.MAPPER.readTree(getBody(path, parameters));
@@ -221,7 +227,8 @@ public final class BulkheadClient implements AutoCloseable {
         return ApiJson.MAPPER.readTree(sendChange(method, path, parameters, body));
     }
 
-    private byte[] getBody(String path, Map<String, String> parameters) throws IOException {
+    /** Reads any resource as it is, such as {@code /v1/availability.csv}. */
+    public byte[] getBody(String path, Map<String, String> parameters) throws IOException {
         return gateways.sendRequest(path, parameters, Gateways.RESPONSE_TIMEOUT, request -> request);
     }
 
@@ -245,6 +252,11 @@ public final class BulkheadClient implements AutoCloseable {
                 parameters,
                 Gateways.RESPONSE_TIMEOUT,
                 request -> request.method(method, content).header("Idempotency-Key", idempotencyKey));
+    }
+
+    /** Returns the path of a flow, or of one receiver if {@code id} is "ID/RECEIVER". No put or delete takes the latter. */
+    public static String getReceiverPath(String id) {
+        return "/v1/flows/" + Receivers.validateFlowId("id", id).replace("/", "%2F");
     }
 
     private static String getFlowPath(String id) {

@@ -24,7 +24,7 @@ public record ClientConfig(List<String> urls, String token, Path caFile) {
         }
     }
 
-    /** Reads {@code url}, {@code token}, {@code ca_file} (relative to the file) and the optional {@code urls}. */
+    /** Reads {@code url}, {@code ca_file} (relative to the file), and the optional {@code urls} and {@code token}. */
     public static ClientConfig readFile(Path file) throws IOException {
         JsonNode root;
         try {
@@ -40,7 +40,7 @@ public record ClientConfig(List<String> urls, String token, Path caFile) {
             urls.addAll(fields.getStrings("urls"));
             return new ClientConfig(
                     List.copyOf(urls),
-                    fields.getString("token"),
+                    root.has("token") ? fields.getString("token") : "",
                     file.toAbsolutePath().resolveSibling(fields.getString("ca_file")));
         } catch (IllegalArgumentException e) {
             throw new IOException(file + ": " + e.getMessage(), e);

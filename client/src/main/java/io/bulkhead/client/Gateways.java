@@ -59,6 +59,10 @@ final class Gateways implements AutoCloseable {
         return currentIndex.get();
     }
 
+    HttpUrl getCurrentUrl() {
+        return urls.get(getCurrentIndex());
+    }
+
     /** Moves on from the gateway at {@code index}, unless a concurrent request already has. */
     void reportFailure(int index) {
         currentIndex.compareAndSet(index, (index + 1) % urls.size());
@@ -69,7 +73,7 @@ final class Gateways implements AutoCloseable {
     }
 
     Request.Builder createRequest(int index, String path, Map<String, String> parameters) {
-        HttpUrl.Builder url = urls.get(index).newBuilder().addPathSegments(path.substring(1));
+        HttpUrl.Builder url = urls.get(index).newBuilder().addEncodedPathSegments(path.substring(1));
         parameters.forEach(url::addQueryParameter);
         return new Request.Builder().url(url.build()).header("Authorization", authorization);
     }

@@ -48,8 +48,8 @@ public interface Environment {
     }
 
     /**
-     * Lets another thread start {@code task}, and returns its join, which the controller must run once in the same step. The
-     * task has finished when the join returns.
+     * Lets another thread start {@code task}, and returns its join, which the controller must run once, in this step or a later
+     * one. The task has finished when the join returns. Until then it may read nothing that the controller changes.
      */
     default Runnable forkTask(Runnable task) {
         return task;

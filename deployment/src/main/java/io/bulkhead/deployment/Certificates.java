@@ -49,6 +49,11 @@ public record Certificates(Deployment deployment) {
      * @return the credentials directory or the request file
      */
     public Path rotate(String process) throws IOException {
+        return rotate(process, List.of());
+    }
+
+    /** As {@link #rotate(String)}, for a process that moves. A gateway's certificate names its hosts, and gains {@code newHosts}. */
+    Path rotate(String process, List<String> newHosts) throws IOException {
         X509Certificate previous = readCertificate(process);
         Path directory = getDirectory(process);
         if (deployment.isExternal()) {
@@ -57,7 +62,11 @@ public record Certificates(Deployment deployment) {
             SigningRequests.create(getIdentity(previous), directory.resolve(PemFiles.NEXT_KEY), requestFile);
             return requestFile;
         }
-        deployment.openAuthority().issueCredentials(getIdentity(previous), getHosts(previous), directory);
+        Set<String> hosts = new LinkedHashSet<>(getHosts(previous));
+        if (!hosts.isEmpty()) {
+            hosts.addAll(newHosts);
+        }
+        deployment.openAuthority().issueCredentials(getIdentity(previous), List.copyOf(hosts), directory);
         certifyForSwitches(process);
         return directory;
     }
@@ -69,6 +78,10 @@ public record Certificates(Deployment deployment) {
     public List<Identity> revoke(String name) throws IOException {
         return revokeMatching(issued -> getIdentity(issued).name().equals(name)
                 || getIdentity(issued).group().equals(name));
+    }
+
+    void revokeProcesses(Set<String> names) throws IOException {
+        revokeMatching(issued -> names.contains(getIdentity(issued).name()));
     }
 
     /** Returns the OpenFlow authorities that have certified any of {@code identities}. */

@@ -1,5 +1,7 @@
 package io.bulkhead.deployment;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.bulkhead.transport.Address;
 import io.bulkhead.transport.Identity;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Map;
  * @param parents the {@link Service#CHILDREN} address that it dials for each of its replicas; empty in the top group
  * @param sharesInterior in a domain: the gateways may drain its links and switches, assess their loss and trace flows
  * @param publicMetrics other machines may read {@code /metrics}
+ * @param site names the hosts that can be lost together with its own; may be empty
  */
 public record ControllerConfig(
         String name,
@@ -23,7 +26,8 @@ public record ControllerConfig(
         String parentGroup,
         List<Address> parents,
         boolean sharesInterior,
-        boolean publicMetrics) {
+        boolean publicMetrics,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) String site) {
     public ControllerConfig {
         if (!replicas.containsKey(name)) {
             throw new IllegalArgumentException("replicas " + replicas.keySet() + " does not contain name " + name);

@@ -1,5 +1,7 @@
 package io.bulkhead.deployment;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Comparator;
 
 /**
@@ -10,7 +12,14 @@ import java.util.Comparator;
  * @param term the term that it leads, or 0
  * @param entry the last one on its disk
  */
-public record ControllerStatus(String name, String group, boolean ready, boolean leader, long term, Entry entry) {
+public record ControllerStatus(
+        String name,
+        String group,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) String site,
+        boolean ready,
+        boolean leader,
+        long term,
+        Entry entry) {
     /** The position of a log entry. In the parent, {@code term} is its generation. */
     public record Entry(long term, long index) implements Comparable<Entry> {
         @Override

@@ -17,7 +17,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,7 @@ final class DeploymentWriter {
     /** The group above a planned one, with the addresses of its replicas for the name of the replica that dials them. */
     record Parent(String group, Function<String, List<Address>> addressesByCaller) {}
 
-    /** Fills a credentials directory, or requests the certificate for it. */
+    /** Fills a credentials directory, or requests the certificate for it. Must be thread-safe. */
     interface CredentialsSource {
         void writeCredentials(Identity identity, List<String> hosts, Path directory) throws IOException;
     }
@@ -72,7 +74,14 @@ final class DeploymentWriter {
             List<Address> parents = listReplicaAddresses(name, PARENT_GROUP, Service.GATEWAYS);
             processes.add(new PlannedProcess(
                     new Identity(Role.GATEWAY, PARENT_GROUP, name),
-                    new GatewayConfig(name, getListenAddress(name, Service.API), parents, Map.of(), tokens, false),
+                    new GatewayConfig(
+                            name,
+                            getListenAddress(name, Service.API),
+                            parents,
+                            Map.of(),
+                            tokens,
+                            false,
+                            addresses.getSite(name)),
                     Stream.of(address.host(), Address.LOOPBACK, "localhost")
                             .distinct()
                             .toList(),
@@ -109,25 +118,17 @@ final class DeploymentWriter {
 
     /** Ends with the administrators' configurations, so that {@link Deployment#hasGroup} is false after an interruption. */
     void writeFiles(CredentialsSource credentialsSource) throws IOException {
-        for (PlannedProcess process : processes) {
-            String name = process.identity.name();
-            ProcessDirectory directory = deployment.getProcess(name);
-            if (!(process.config instanceof AdministratorConfig)) {
-                directory.writeConfig(process.config);
-            }
-            credentialsSource.writeCredentials(process.identity, process.hosts, directory.getCredentialsDirectory());
-            if (process.inventory != null) {
-                directory.writeInventory(process.inventory);
-            }
-            if (process.config instanceof ControllerConfig config) {
-                SystemdUnit.write(directory, name, "controller", config.selectJvmOptions());
-            } else if (process.config instanceof GatewayConfig) {
-                SystemdUnit.write(directory, name, "gateway", JvmOptions.GATEWAY);
-            }
-        }
-        for (String domain : domainIds) {
+        // Each file costs two syncs, and 400 domains have about 20,000 files.
+        Map<String, PlannedProcess> processesByName =
+                processes.stream().collect(Collectors.toMap(process -> process.identity.name(), process -> process));
+        ParallelCalls.callAll(processesByName.keySet(), name -> {
+            writeProcess(Objects.requireNonNull(processesByName.get(name)), credentialsSource);
+            return name;
+        });
+        ParallelCalls.callAll(domainIds, domain -> {
             new OpenFlowAuthority(deployment, domain).replaceAuthority();
-        }
+            return domain;
+        });
         if (clientConfig != null) {
             JsonFiles.write(deployment.getClientFile(), clientConfig);
         }
@@ -141,6 +142,23 @@ final class DeploymentWriter {
             if (process.config instanceof AdministratorConfig) {
                 deployment.getProcess(process.identity.name()).writeConfig(process.config);
             }
+        }
+    }
+
+    private void writeProcess(PlannedProcess process, CredentialsSource credentialsSource) throws IOException {
+        String name = process.identity.name();
+        ProcessDirectory directory = deployment.getProcess(name);
+        if (!(process.config instanceof AdministratorConfig)) {
+            directory.writeConfig(process.config);
+        }
+        credentialsSource.writeCredentials(process.identity, process.hosts, directory.getCredentialsDirectory());
+        if (process.inventory != null) {
+            directory.writeInventory(process.inventory);
+        }
+        if (process.config instanceof ControllerConfig config) {
+            SystemdUnit.write(directory, name, "controller", config.selectJvmOptions());
+        } else if (process.config instanceof GatewayConfig) {
+            SystemdUnit.write(directory, name, "gateway", JvmOptions.GATEWAY);
         }
     }
 
@@ -162,7 +180,8 @@ final class DeploymentWriter {
                     parent.group,
                     parent.addressesByCaller.apply(name),
                     sharesInterior,
-                    false);
+                    false,
+                    addresses.getSite(name));
             processes.add(new PlannedProcess(new Identity(Role.CONTROLLER, group, name), config, List.of(), inventory));
         }
         String name = ProcessNames.getAdministratorName(group);

@@ -1,5 +1,7 @@
 package io.bulkhead.deployment;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.bulkhead.transport.Address;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,7 @@ import java.util.TreeMap;
  * @param parents the {@link Service#GATEWAYS} address that it dials for each parent replica
  * @param domains the same for the replicas of each domain, by its ID; dialed only when a request needs the domain
  * @param publicMetrics other machines may read {@code /metrics}
+ * @param site names the hosts that can be lost together with its own; may be empty
  */
 public record GatewayConfig(
         String name,
@@ -19,14 +22,15 @@ public record GatewayConfig(
         List<Address> parents,
         Map<String, List<Address>> domains,
         List<ApiToken> tokens,
-        boolean publicMetrics) {
+        boolean publicMetrics,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) String site) {
     GatewayConfig addDomains(Map<String, List<Address>> added) {
         Map<String, List<Address>> all = new TreeMap<>(domains);
         all.putAll(added);
-        return new GatewayConfig(name, listen, parents, all, tokens, publicMetrics);
+        return new GatewayConfig(name, listen, parents, all, tokens, publicMetrics, site);
     }
 
     public GatewayConfig withTokens(List<ApiToken> newTokens) {
-        return new GatewayConfig(name, listen, parents, domains, newTokens, publicMetrics);
+        return new GatewayConfig(name, listen, parents, domains, newTokens, publicMetrics, site);
     }
 }

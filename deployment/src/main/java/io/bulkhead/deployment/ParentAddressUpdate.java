@@ -23,7 +23,8 @@ public record ParentAddressUpdate(Deployment deployment, DomainBoundary boundary
                         config.parentGroup(),
                         parents,
                         config.sharesInterior(),
-                        config.publicMetrics()));
+                        config.publicMetrics(),
+                        config.site()));
             }
         }
         return changed;

@@ -51,6 +51,8 @@ public record ProcessDirectory(Path path) {
         boolean isExecutable = Files.isExecutable(probe);
         Files.delete(probe);
         if (!isExecutable) {
+            System.getProperties()
+                    .putIfAbsent("org.sqlite.tmpdir", path.toAbsolutePath().toString());
             for (String library : List.of("io.netty", "org.apache.ratis.thirdparty.io.netty", "org.conscrypt")) {
                 System.getProperties()
                         .putIfAbsent(

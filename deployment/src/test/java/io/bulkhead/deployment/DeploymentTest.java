@@ -89,7 +89,7 @@ final class DeploymentTest {
         assertThatThrownBy(() -> deployment.addDomains(added, HostList.createLoopback(17_000)))
                 .isInstanceOf(IOException.class);
 
-        var changes = new ReplicaReplacement(deployment, "controller-north-2").replace("spare", false);
+        var changes = new ProcessReplacement(deployment).replaceProcess("controller-north-2", "spare", null, false);
 
         assertThat(changes.processes()).contains("admin-north", "controller-north-1", "gateway-1");
     }
@@ -275,7 +275,7 @@ final class DeploymentTest {
     void replacementOnAnotherHostUpdatesTheBoundaryFiles() throws IOException {
         Deployment utility = createUtilityWithoutDomains();
 
-        var changes = new ReplicaReplacement(utility, "controller-parent-1").replace("127.0.0.2", false);
+        var changes = new ProcessReplacement(utility).replaceProcess("controller-parent-1", "127.0.0.2", null, false);
 
         assertThat(changes.externalDomains()).containsExactly("carrier", "north");
         assertThat(Files.readString(utility.getBoundaryFile("carrier"))).contains("127.0.0.2");
@@ -291,7 +291,7 @@ final class DeploymentTest {
         Files.writeString(
                 replica.getConfigFile(),
                 Files.readString(replica.getConfigFile()).replace(edited, "nat:1"));
-        new ReplicaReplacement(utility, "controller-parent-1").replace("127.0.0.2", false);
+        new ProcessReplacement(utility).replaceProcess("controller-parent-1", "127.0.0.2", null, false);
         var update =
                 new ParentAddressUpdate(north, JsonFiles.read(utility.getBoundaryFile("north"), DomainBoundary.class));
         assertThat(update.planConfigs()).hasSize(3);
@@ -310,7 +310,7 @@ final class DeploymentTest {
         Deployment north = createExternalNorth(utility);
         String name = "controller-north-1";
 
-        var changes = new ReplicaReplacement(north, name).replace("spare", false);
+        var changes = new ProcessReplacement(north).replaceProcess(name, "spare", null, false);
         new Certificates(utility).revoke(name);
         new Certificates(utility).sign("north", List.of(north.getRequestFile(name)), root.resolve("replaced"));
         new Certificates(north).install(root.resolve("replaced"));
@@ -449,8 +449,8 @@ final class DeploymentTest {
     void movesAReplacedReplicaInEveryConfiguration() throws IOException {
         Deployment deployment = createDeployment(HostList.createLoopback(17_000));
 
-        List<String> changed = new ReplicaReplacement(deployment, "controller-north-2")
-                .replace("spare", false)
+        List<String> changed = new ProcessReplacement(deployment)
+                .replaceProcess("controller-north-2", "spare", null, false)
                 .processes();
 
         assertThat(changed)

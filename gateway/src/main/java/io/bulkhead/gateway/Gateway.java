@@ -1,21 +1,23 @@
 package io.bulkhead.gateway;
 
 import io.bulkhead.deployment.GatewayConfig;
+import io.bulkhead.deployment.PeerAddresses;
 import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.transport.Address;
 import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Transport;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One gateway process. It stores only the revoked tokens: after a restart it mirrors the parent again. */
+/** One gateway process. It stores revoked tokens, export positions and availability. After a restart it mirrors the parent again. */
 public final class Gateway implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
 
@@ -32,16 +34,22 @@ public final class Gateway implements AutoCloseable {
     private final Vertx vertx;
     private final ApiServer server;
 
-    Gateway(GatewayConfig config, Path revocationFile, Credentials credentials, Clock clock, Duration parentTimeout)
+    Gateway(
+            GatewayConfig config,
+            UnaryOperator<Address> peerAddresses,
+            ProcessDirectory directory,
+            Credentials credentials,
+            Clock clock,
+            Duration parentTimeout)
             throws IOException {
         this.credentials = credentials;
-        transport = new Transport(credentials, 1);
+        transport = new Transport(credentials, 1, "io", peerAddresses);
         vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
                 .setMaxEventLoopExecuteTime(BLOCKED_LOOP_WARNING_DELAY.toNanos())
                 .setWorkerPoolSize(WORKER_THREAD_COUNT)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-        server = new ApiServer(config, revocationFile, credentials, transport, clock, parentTimeout);
+        server = new ApiServer(config, directory, credentials, transport, clock, parentTimeout);
         try {
             vertx.deployVerticle(server)
                     .toCompletionStage()
@@ -60,9 +68,11 @@ public final class Gateway implements AutoCloseable {
 
     /** Returns once the API listens. It answers 503 until the parent group has a leader. */
     public static Gateway start(ProcessDirectory directory) throws IOException {
+        GatewayConfig config = directory.readConfig(GatewayConfig.class);
         return new Gateway(
-                directory.readConfig(GatewayConfig.class),
-                directory.getRevokedTokensFile(),
+                config,
+                PeerAddresses.follow(directory, config),
+                directory,
                 directory.loadCredentials(),
                 Clock.systemUTC(),
                 PARENT_TIMEOUT);

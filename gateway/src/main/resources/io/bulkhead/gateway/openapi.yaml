@@ -1,5 +1,6 @@
 # The gateway routes by this document and serves it as /openapi.json. It takes each operation's least role from
 # x-role, its body limit from x-max-body-bytes (default 65536), and rejects query parameters that are not listed.
+# A query parameter that a released operation gains goes into x-parameters, since it would change the signatures of generated clients.
 openapi: 3.0.3
 info:
   title: Bulkhead northbound API
@@ -87,22 +88,52 @@ paths:
       tags: [flows]
       x-role: viewer
       summary: List flows in order of ID
+      description: It also takes the filters `priority`, `srlg` and `paths` of `/v1/flows:count`.
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - $ref: "#/components/parameters/Cursor"
-        - {name: state, in: query, schema: {$ref: "#/components/schemas/FlowState"}}
-        - {name: reason, in: query, schema: {type: string}, description: A refusal reason.}
-        - {name: source, in: query, schema: {type: string}}
-        - {name: destination, in: query, schema: {type: string}}
-        - {name: domain, in: query, schema: {type: string}, description: "Flows that start in, end in or cross it."}
-        - {name: link, in: query, schema: {type: string}, description: Flows with a path over this boundary link.}
-        - {name: search, in: query, schema: {type: string}, description: "Part of the ID, source or destination."}
+        - $ref: "#/components/parameters/StateFilter"
+        - $ref: "#/components/parameters/ReasonFilter"
+        - $ref: "#/components/parameters/SourceFilter"
+        - $ref: "#/components/parameters/DestinationFilter"
+        - $ref: "#/components/parameters/DomainFilter"
+        - $ref: "#/components/parameters/LinkFilter"
+        - $ref: "#/components/parameters/SearchFilter"
         - $ref: "#/components/parameters/IncludeDeleted"
-        - {name: health, in: query, schema: {$ref: "#/components/schemas/FlowHealth"}}
+        - $ref: "#/components/parameters/HealthFilter"
+      x-parameters:
+        - $ref: "#/components/parameters/PriorityFilter"
+        - $ref: "#/components/parameters/SrlgFilter"
+        - $ref: "#/components/parameters/PathsFilter"
       responses:
         "200":
           description: One page.
           content: {application/json: {schema: {$ref: "#/components/schemas/FlowPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/flows:count:
+    get:
+      operationId: countFlows
+      tags: [flows]
+      x-role: viewer
+      summary: Count the flows that a listing with the same filters has
+      parameters:
+        - $ref: "#/components/parameters/StateFilter"
+        - $ref: "#/components/parameters/ReasonFilter"
+        - $ref: "#/components/parameters/SourceFilter"
+        - $ref: "#/components/parameters/DestinationFilter"
+        - $ref: "#/components/parameters/DomainFilter"
+        - $ref: "#/components/parameters/LinkFilter"
+        - $ref: "#/components/parameters/SearchFilter"
+        - $ref: "#/components/parameters/IncludeDeleted"
+        - $ref: "#/components/parameters/HealthFilter"
+        - $ref: "#/components/parameters/PriorityFilter"
+        - $ref: "#/components/parameters/SrlgFilter"
+        - $ref: "#/components/parameters/PathsFilter"
+      responses:
+        "200":
+          description: The count.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FlowCount"}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/flows:export:
@@ -111,16 +142,21 @@ paths:
       tags: [flows]
       x-role: viewer
       summary: Get the specifications of all flows at one moment, without those whose delete is pending
+      description: It also takes the filters `priority`, `srlg` and `paths` of `/v1/flows:count`.
       parameters:
-        - {name: state, in: query, schema: {$ref: "#/components/schemas/FlowState"}}
-        - {name: reason, in: query, schema: {type: string}, description: A refusal reason.}
-        - {name: source, in: query, schema: {type: string}}
-        - {name: destination, in: query, schema: {type: string}}
-        - {name: domain, in: query, schema: {type: string}, description: "Flows that start in, end in or cross it."}
-        - {name: link, in: query, schema: {type: string}, description: Flows with a path over this boundary link.}
-        - {name: search, in: query, schema: {type: string}, description: "Part of the ID, source or destination."}
+        - $ref: "#/components/parameters/StateFilter"
+        - $ref: "#/components/parameters/ReasonFilter"
+        - $ref: "#/components/parameters/SourceFilter"
+        - $ref: "#/components/parameters/DestinationFilter"
+        - $ref: "#/components/parameters/DomainFilter"
+        - $ref: "#/components/parameters/LinkFilter"
+        - $ref: "#/components/parameters/SearchFilter"
         - $ref: "#/components/parameters/IncludeDeleted"
-        - {name: health, in: query, schema: {$ref: "#/components/schemas/FlowHealth"}}
+        - $ref: "#/components/parameters/HealthFilter"
+      x-parameters:
+        - $ref: "#/components/parameters/PriorityFilter"
+        - $ref: "#/components/parameters/SrlgFilter"
+        - $ref: "#/components/parameters/PathsFilter"
       responses:
         "200":
           description: The specifications, in order of ID.
@@ -146,6 +182,76 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/BatchResults"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/flows/{id}/availability:
+    get:
+      operationId: getFlowAvailability
+      tags: [flows]
+      x-role: viewer
+      summary: Get a flow's availability and outages in a period, as this gateway observed them
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+      responses:
+        "200":
+          description: The report.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FlowAvailability"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/availability:
+    get:
+      operationId: listAvailability
+      tags: [flows]
+      x-role: viewer
+      summary: Get the availability of all flows in a period
+      description: Filters apply to the flows' present records. Without one, deleted flows are included.
+      parameters:
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+        - $ref: "#/components/parameters/StateFilter"
+        - $ref: "#/components/parameters/ReasonFilter"
+        - $ref: "#/components/parameters/SourceFilter"
+        - $ref: "#/components/parameters/DestinationFilter"
+        - $ref: "#/components/parameters/DomainFilter"
+        - $ref: "#/components/parameters/LinkFilter"
+        - $ref: "#/components/parameters/SearchFilter"
+        - $ref: "#/components/parameters/HealthFilter"
+        - $ref: "#/components/parameters/PriorityFilter"
+        - $ref: "#/components/parameters/SrlgFilter"
+        - $ref: "#/components/parameters/PathsFilter"
+      responses:
+        "200":
+          description: A row for each flow that was in service in the period, in order of ID.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AvailabilityList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/availability.csv:
+    get:
+      operationId: exportAvailability
+      tags: [flows]
+      x-role: viewer
+      summary: Get the availability of all flows in a period as CSV
+      description: Filters apply to the flows' present records. Without one, deleted flows are included.
+      parameters:
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+        - $ref: "#/components/parameters/StateFilter"
+        - $ref: "#/components/parameters/ReasonFilter"
+        - $ref: "#/components/parameters/SourceFilter"
+        - $ref: "#/components/parameters/DestinationFilter"
+        - $ref: "#/components/parameters/DomainFilter"
+        - $ref: "#/components/parameters/LinkFilter"
+        - $ref: "#/components/parameters/SearchFilter"
+        - $ref: "#/components/parameters/HealthFilter"
+        - $ref: "#/components/parameters/PriorityFilter"
+        - $ref: "#/components/parameters/SrlgFilter"
+        - $ref: "#/components/parameters/PathsFilter"
+      responses:
+        "200":
+          description: A row for each flow that was in service in the period, in order of ID.
+          content: {text/csv: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/limits:
     get:
       operationId: getLimits
@@ -169,6 +275,10 @@ paths:
         A `reset` event begins a copy: the latest event of every flow follows, with ID 0 until the last.
         A stream that starts now begins with a `position` event, which has only an ID. The response does not end,
         so read it with an event source library instead of a generated client.
+        You get a `reset` after ID 0, if a delete that you missed is forgotten, or if your ID is from before a restore,
+        from a state that the parent has lost, or over 100 generations old. The gateway ends a stream that is unread
+        for 30 s, whose token has ended, or after 5 s without the parent. With `Accept: text/event-stream`, it answers
+        200 with `retry:` in place of 429 and 503, after which a standard EventSource would stop.
       parameters:
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: Overrides `after`.}
         - name: after
@@ -340,6 +450,9 @@ paths:
       tags: [operations]
       x-role: viewer
       summary: Show what the loss of an element would do to its flows
+      description: >-
+        Two assessments run at a time, for at most 9 s each, and wait while a large cut is repaired; beyond that, 429.
+        409 for an element inside a region. 503 while the element may carry a path that is untraced after a loss of state.
       parameters:
         - $ref: "#/components/parameters/ElementKind"
         - $ref: "#/components/parameters/Id"
@@ -373,6 +486,7 @@ paths:
       tags: [operations]
       x-role: viewer
       summary: Probe a flow's paths, and list their switches
+      description: A probe is lost after a second. After eight in a row, a route gets one a second, and traces wait for it.
       parameters:
         - $ref: "#/components/parameters/Id"
       responses:
@@ -462,8 +576,12 @@ paths:
       tags: [network]
       x-role: viewer
       summary: List alarms, newest first
+      description: It also takes `since`, a time from which on cleared alarms are included, and `min_severity`.
       parameters:
         - {name: include_cleared, in: query, schema: {type: boolean, default: false}}
+      x-parameters:
+        - {name: since, in: query, schema: {type: string}, description: "Lists the alarms that were active at or after this time, given as `from` of an availability report."}
+        - {name: min_severity, in: query, schema: {$ref: "#/components/schemas/Severity"}}
       responses:
         "200":
           description: The alarms.
@@ -481,6 +599,38 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "204": {description: The alarm is acknowledged.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /login:
+    get:
+      operationId: getLoginOptions
+      tags: [access]
+      x-role: anonymous
+      security: []
+      summary: Get the address of the OpenID Connect provider's login page
+      parameters:
+        - {name: redirect_uri, in: query, schema: {type: string}}
+        - {name: state, in: query, schema: {type: string}}
+        - {name: code_challenge, in: query, schema: {type: string}, description: "PKCE, with the method S256."}
+      responses:
+        "200":
+          description: The address.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LoginOptions"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: logIn
+      tags: [access]
+      x-role: anonymous
+      x-max-body-bytes: 16384
+      security: []
+      summary: Exchange an authorization code or a refresh token for a bearer token
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/LoginRequest"}}}
+      responses:
+        "200":
+          description: The provider's ID token, which every gateway accepts.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Login"}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/caller:
@@ -567,12 +717,15 @@ paths:
       tags: [access]
       x-role: admin
       summary: Search the audit log, newest first
+      description: It also takes `since`, the time of the oldest entry.
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
         - $ref: "#/components/parameters/Cursor"
         - {name: actor, in: query, schema: {type: string}, description: The name of a token.}
         - {name: action, in: query, schema: {type: string}, description: "An action, or its start, such as `flow`."}
         - {name: subject, in: query, schema: {type: string}, description: "The ID of a flow, domain, alarm or token."}
+      x-parameters:
+        - {name: since, in: query, schema: {type: string}, description: A time as `from` of an availability report.}
       responses:
         "200":
           description: One page.
@@ -641,11 +794,31 @@ components:
       description: Required for a switch, an interior link or a private SRLG. The request then goes to that domain.
     Cursor: {name: cursor, in: query, schema: {type: string}, description: The `next_cursor` of the previous page.}
     IncludeDeleted: {name: include_deleted, in: query, schema: {type: boolean, default: false}}
+    StateFilter: {name: state, in: query, schema: {$ref: "#/components/schemas/FlowState"}}
+    ReasonFilter: {name: reason, in: query, schema: {type: string}, description: A refusal reason.}
+    SourceFilter: {name: source, in: query, schema: {type: string}}
+    DestinationFilter: {name: destination, in: query, schema: {type: string}}
+    DomainFilter: {name: domain, in: query, schema: {type: string}, description: "Flows that start in, end in or cross it."}
+    LinkFilter: {name: link, in: query, schema: {type: string}, description: Flows with a path over this boundary link.}
+    SearchFilter: {name: search, in: query, schema: {type: string}, description: "Part of the ID, description, source or destination."}
+    HealthFilter: {name: health, in: query, schema: {$ref: "#/components/schemas/FlowHealth"}}
+    PriorityFilter: {name: priority, in: query, schema: {type: integer, minimum: 0, maximum: 7}}
+    SrlgFilter: {name: srlg, in: query, schema: {type: string}, description: "Flows with a path in this shared SRLG. It omits those that a domain or region routes itself, whose SRLGs the parent does not know."}
+    PathsFilter:
+      name: paths
+      in: query
+      schema: {type: string, enum: [present, lost], default: present}
+      description: "`lost` selects the flows that this gateway has seen lose a path to a failure in the last 15 minutes, and applies `link`, `srlg` and `domain` to those paths."
+    From: {name: from, in: query, schema: {type: string}, description: "An RFC 3339 time, a date in UTC, or Unix milliseconds. The default is 30 days before `to`."}
+    To: {name: to, in: query, schema: {type: string}, description: "The exclusive end of the period, which is at most now."}
     IfMatch:
       name: If-Match
       in: header
       schema: {type: string}
-      description: Applies the change only if this is the revision of the flow or domain; otherwise 412.
+      description: >-
+        Applies the change only if this is the revision of the flow or domain, in double quotes, or with `*` if the flow
+        exists; otherwise 412. It also applies to a put that equals the stored flow, so retry under one Idempotency-Key.
+        An operation that does not list this header rejects it with 400.
     IfNoneMatch:
       name: If-None-Match
       in: header
@@ -660,8 +833,8 @@ components:
   responses:
     Problem:
       description: >-
-        400 invalid, 401 no valid token, 403 role too low, 404 unknown, 409 overlapping match, flow limit or wrong state, 412 other revision,
-        413 too large, 422 reused idempotency key, 429 overloaded, 503 no leader. Retry 429 and 503.
+        400 invalid, unknown or nested deeper than 16, 401 no valid token, 403 role too low, 404 unknown, 409 overlapping match, flow limit or wrong state, 412 other revision,
+        413, 414 and 431 too large (a request line may have 4 KiB, and the headers 8 KiB), 422 reused idempotency key, 429 overloaded, 503 no leader. Retry 429 and 503.
       headers:
         Retry-After: {schema: {type: integer}, description: "Seconds, on 429 and 503."}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -740,7 +913,9 @@ components:
           type: string
           pattern: "^([A-Za-z0-9][A-Za-z0-9._-]{0,63})?$"
           description: Up to 8 flows with the same group share no link, no SRLG, and no switch but end switches.
+        description: {type: string, maxLength: 200, description: For operators. A put that changes only this moves no path.}
         pinned: {type: boolean, default: false, description: "Never rerouted, only switched between its own two paths."}
+        preemptible: {type: boolean, default: false, description: "Gives its capacity to a flow of higher priority that has no other path. Not with pinned."}
         protection:
           type: string
           enum: [restoration, one_plus_one]
@@ -766,7 +941,7 @@ components:
       nullable: true
       description: >-
         Null unless the flow is refused; otherwise `no_path`, `latency_bound`, `no_capacity`, `no_diverse_path`,
-        `domain_unavailable`, `search_limit`, `pinned` or `orphan`.
+        `domain_unavailable`, `search_limit`, `pinned`, `preempted` or `orphan`.
 
     FlowHealth:
       type: string
@@ -783,7 +958,7 @@ components:
         `mtu_too_small`, `port_too_slow`, `frames_dropped`,
         `fragments_dropped`, `source_domain_unreachable` or `ingress_switch_disconnected`.
 
-    ChangeCause: {type: string, enum: [request, path_failure, retry, maintenance, reoptimization]}
+    ChangeCause: {type: string, enum: [request, path_failure, retry, maintenance, reoptimization, preemption]}
 
     Acknowledgement:
       type: object
@@ -808,7 +983,7 @@ components:
         health_cause: {$ref: "#/components/schemas/HealthCause"}
         health_detail: {type: string, nullable: true, description: "For `domain_quarantined`: the domain, and the drain that moves the flow."}
         max_queue_delay_ms: {type: integer, description: "How long packets of its priority may wait in queues, which `max_latency_us` excludes."}
-        measured_loss_ppm: {type: integer, description: "The packets in a million that its active path has lately lost between domains, within a factor of two."}
+        measured_loss_ppm: {type: integer, description: "The packets in a million that its active path has lost between domains in the last hour or two, within a factor of two. 0.1% takes about 5 minutes to show."}
         measured_latency_us: {type: integer, nullable: true, description: Null unless it exceeds `max_latency_us`.}
         latency_error_us: {type: integer, nullable: true, description: By how much the proven latency is below `measured_latency_us`.}
         shared_srlgs: {type: array, items: {type: string}, description: A warning. Both paths cross these SRLGs. A trace also shows those inside one domain.}
@@ -852,6 +1027,12 @@ components:
         next_cursor: {type: string, nullable: true}
         sequence: {type: integer, format: int64, description: The ID of the last event that the page reflects.}
 
+    FlowCount:
+      type: object
+      required: [count]
+      properties:
+        count: {type: integer}
+
     FlowExport:
       type: object
       required: [flows, sequence]
@@ -893,6 +1074,51 @@ components:
         reason: {$ref: "#/components/schemas/RefusalReason"}
         detail: {type: string, nullable: true}
         paths: {type: array, items: {$ref: "#/components/schemas/FlowPath"}}
+
+    Availability:
+      type: object
+      description: The four durations add up to the flow's time in service within the period.
+      required: [id, description, ok_ms, degraded_ms, down_ms, unknown_ms, outage_count, longest_outage_ms, path_failure_count]
+      properties:
+        id: {type: string}
+        description: {type: string}
+        priority: {type: integer, nullable: true, description: Null once the parent has forgotten a deleted flow.}
+        availability_percent: {type: number, format: double, nullable: true, description: "Of the time that is not unknown, how much was `ok` or `degraded`. Rounded down."}
+        ok_ms: {type: integer, format: int64}
+        degraded_ms: {type: integer, format: int64}
+        down_ms: {type: integer, format: int64}
+        unknown_ms: {type: integer, format: int64, description: "Its health was `unknown`, or the gateway did not observe it."}
+        outage_count: {type: integer}
+        longest_outage_ms: {type: integer, format: int64}
+        path_failure_count: {type: integer, description: "Failures of its active path, including those that were repaired too fast to show as an outage."}
+
+    AvailabilityList:
+      type: object
+      required: [gateway, from_ms, to_ms, flows]
+      properties:
+        gateway: {type: string}
+        from_ms: {type: integer, format: int64}
+        to_ms: {type: integer, format: int64}
+        flows: {type: array, items: {$ref: "#/components/schemas/Availability"}}
+
+    FlowAvailability:
+      type: object
+      required: [gateway, from_ms, to_ms, flow, outages]
+      properties:
+        gateway: {type: string}
+        from_ms: {type: integer, format: int64}
+        to_ms: {type: integer, format: int64}
+        flow: {$ref: "#/components/schemas/Availability"}
+        outages: {type: array, items: {$ref: "#/components/schemas/Outage"}}
+
+    Outage:
+      type: object
+      required: [start_ms, down_ms, cause]
+      properties:
+        start_ms: {type: integer, format: int64}
+        end_ms: {type: integer, format: int64, nullable: true, description: Null if it lasts beyond the period.}
+        down_ms: {type: integer, format: int64, description: The observed part of it that is in the period.}
+        cause: {type: string, description: The `health_cause` at its start.}
 
     Batch:
       type: object
@@ -938,6 +1164,7 @@ components:
         active_update_count: {type: integer, description: Flows that are queued or in an update.}
         route_count: {type: integer}
         alarm_count: {type: integer}
+        lost_path_flow_count: {type: integer, description: The flows that a listing with `paths=lost` has.}
 
     Limits:
       type: object
@@ -1057,10 +1284,15 @@ components:
       properties:
         alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
 
+    Severity: {type: string, enum: [critical, major, minor, warning]}
+
     Alarm:
       type: object
-      required: [id, state, kind, subject, detail, raised_at_ms]
+      required: [id, state, severity, kind, subject, detail, drained, raised_at_ms]
       properties:
+        severity: {$ref: "#/components/schemas/Severity"}
+        drained: {type: boolean, description: Every element that it is about has a drain.}
+        element_count: {type: integer}
         id: {type: integer, format: int64}
         state: {type: string, enum: [raised, acknowledged, cleared]}
         kind: {type: string}
@@ -1072,17 +1304,39 @@ components:
         cleared_at_ms: {type: integer, format: int64, nullable: true}
         elements:
           type: array
-          description: Up to 100 interior elements that the alarm is about. Empty unless their domain shares its interior and answers.
+          description: Up to 100 flows or interior elements of an active alarm. The latter need a domain that shares its interior and answers.
           items: {$ref: "#/components/schemas/AlarmElement"}
 
     AlarmElement:
       type: object
       required: [id, detail]
       properties:
-        id: {type: string, description: "A switch, link or endpoint."}
+        id: {type: string, description: "A flow, switch, link or endpoint."}
         detail: {type: string}
 
     Role: {type: string, enum: [viewer, operator, admin]}
+
+    LoginOptions:
+      type: object
+      properties:
+        authorization_url: {type: string, nullable: true, description: Null without a provider.}
+
+    LoginRequest:
+      type: object
+      description: Has either `refresh_token` or the other three.
+      properties:
+        code: {type: string}
+        code_verifier: {type: string}
+        redirect_uri: {type: string}
+        refresh_token: {type: string}
+
+    Login:
+      type: object
+      required: [token, expires_in_seconds]
+      properties:
+        token: {type: string}
+        expires_in_seconds: {type: integer, format: int64}
+        refresh_token: {type: string, nullable: true}
 
     TokenRequest:
       type: object
@@ -1201,6 +1455,7 @@ components:
         moved_count: {type: integer}
         unchanged_count: {type: integer, description: Flows for which the search found nothing better.}
         skipped_count: {type: integer, description: "Flows that were pinned, refused or being changed."}
+        blocked_count: {type: integer, description: Flows that were installed and are still refused for capacity or diversity.}
         term: {type: integer, format: int64, description: The generation of the parent.}
 
     OrphanPage:

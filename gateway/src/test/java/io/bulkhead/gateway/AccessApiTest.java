@@ -39,6 +39,9 @@ class AccessApiTest extends GatewayTestBase {
                 if (path.equals("/v1/what-if/flows/1")) {
                     // This POST changes nothing, so a viewer's request reaches validation.
                     assertProblem(cluster.sendRequest(0, viewer, method, path, ""), 400, "source", "");
+                } else if (path.equals("/login") && method.equals("POST")) {
+                    // A user has no token yet, and a gateway without a provider issues none.
+                    assertProblem(cluster.sendRequest(0, viewer, method, path, ""), 404, "", "");
                 } else if (!method.equals("GET")) {
                     assertProblem(cluster.sendRequest(0, viewer, method, path, ""), 403, "Authorization", "");
                 }

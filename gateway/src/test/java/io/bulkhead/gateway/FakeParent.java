@@ -9,6 +9,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.Drain;
@@ -52,7 +53,7 @@ final class FakeParent implements Environment, LeaderLog {
     private ParentInventory inventory;
     private String silentRegion = "";
     private final Overview.Builder overview = Overview.newBuilder();
-    private final AccessServices access;
+    private AccessServices access;
     private final Map<String, FlowRecord> flows = new HashMap<>();
     private final TreeMap<Long, FlowRecord> feed = new TreeMap<>();
 
@@ -73,8 +74,7 @@ final class FakeParent implements Environment, LeaderLog {
 
     FakeParent(ParentInventory inventory) {
         this.inventory = inventory;
-        access = new AccessServices(
-                table -> Long2ObjectMaps.emptyMap(), 0, this, write -> {}, this::broadcast, overview::getAlarmsList);
+        discardAccessTables();
         inventory
                 .getDomainsList()
                 .forEach(domain -> overview.addDomainsBuilder().setNumber(domain.getNumber()));
@@ -82,6 +82,16 @@ final class FakeParent implements Environment, LeaderLog {
                 .getBoundaryLinksList()
                 .forEach(link ->
                         overview.addLinksBuilder().setNumber(link.getNumber()).setState(LinkStatus.State.UP));
+    }
+
+    /** As after a loss of the disks. */
+    synchronized void discardAccessTables() {
+        access = new AccessServices(
+                table -> Long2ObjectMaps.emptyMap(), 0, this, write -> {}, this::broadcast, this::listConditions);
+    }
+
+    private List<Alarm> listConditions() {
+        return overview.clone().addAllAlarms(access.listConditions()).getAlarmsList();
     }
 
     synchronized void startTerm(long newTerm) {
@@ -195,17 +205,22 @@ final class FakeParent implements Environment, LeaderLog {
                     outcomes.addOutcomes(applyChange(change, message.getSubmit().getDryRun()));
                 }
             }
-            case GET_SEQUENCE -> {
-                sequenceRequestCount++;
-                reply.getSequenceReplyBuilder().setSequence(sequence);
+            case GET_SEQUENCE, REPORT_CONDITIONS -> {
+                sequenceRequestCount += message.hasGetSequence() ? 1 : 0;
+                reply.getSequenceReplyBuilder().setSequence(sequence).setTimeMs(getWallTimeMs());
             }
-            case GET_OVERVIEW -> reply.setOverview(overview);
+            case GET_OVERVIEW -> reply.setOverview(overview.clone().addAllAlarms(access.listConditions()));
             case SET_QUARANTINE -> reply.setOutcome(setQuarantine(message.getSetQuarantine()));
             case COMMAND -> {
                 if (message.getCommand().hasSetInteriorDrain()) {
                     drainRevisions.putRevisions(
                             message.getCommand().getSetInteriorDrain().getDomain(), ++revision);
                     reply.getOutcomeBuilder().setRevision(revision);
+                } else if (message.getCommand().hasSwitchOver()) {
+                    FlowRecord flow = Objects.requireNonNull(
+                            flows.get(message.getCommand().getSwitchOver()));
+                    publishFlow(flow.toBuilder().removePaths(0).addPaths(flow.getPaths(0)));
+                    reply.getOutcomeBuilder().setRevision(flow.getPaths(1).getVersion());
                 } else {
                     drains.applyChange(message.getCommand().getSetDrain());
                 }
@@ -224,6 +239,11 @@ final class FakeParent implements Environment, LeaderLog {
         }
         if (query.hasGetReoptimization()) {
             reply.getReoptimizationBuilder().setRemainingCount(flows.size());
+            return reply.build();
+        }
+        if (query.hasAssessCut()) {
+            flows.keySet().stream().sorted().skip(1).forEach(reply.getCutBuilder()::addReroutedFlows);
+            flows.keySet().stream().sorted().limit(1).forEach(reply.getCutBuilder()::addStrandedFlows);
             return reply.build();
         }
         if (query.hasListDrains()) {

@@ -86,8 +86,11 @@ final class FakeReplicas implements ConnectionListener<SignedInput, ReplicaOutpu
     }
 
     private void sendOffer(Connection<ReplicaOutput> connection) {
+        Session session = sessions.get(origins.get(connection));
         connection.send(ReplicaOutput.newBuilder()
-                .setOffer(Offer.newBuilder().setGeneration(parent.getTerm()))
+                .setOffer(Offer.newBuilder()
+                        .setGeneration(parent.getTerm())
+                        .setLastSession(session == null ? 0 : session.first.getSession()))
                 .build());
     }
 

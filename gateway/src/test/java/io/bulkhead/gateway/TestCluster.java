@@ -1,5 +1,6 @@
 package io.bulkhead.gateway;
 
+import static io.bulkhead.gateway.TestCluster.ADMIN_TOKEN;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +11,8 @@ import io.bulkhead.client.Change;
 import io.bulkhead.client.ClientConfig;
 import io.bulkhead.deployment.ApiToken;
 import io.bulkhead.deployment.GatewayConfig;
+import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.gateway.http.ServiceClients;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
@@ -39,6 +42,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import okhttp3.tls.Certificates;
@@ -47,6 +51,7 @@ import okhttp3.tls.HandshakeCertificates;
 /** Real gateways in front of a {@link FakeParent}, over TLS on loopback. Domains west, core and east form a triangle. */
 final class TestCluster implements AutoCloseable {
     static final String ADMIN_TOKEN = "admin-secret";
+    static final int DUCT_SRLG = 7;
     static final Duration TIMEOUT = Duration.ofSeconds(30);
     static final String SPEC_JSON = """
             {"source": "pmu-1", "destination": "pdc-1", "protocol": "udp", "port": 4713, "bandwidth_kbps": 256,
@@ -101,18 +106,43 @@ final class TestCluster implements AutoCloseable {
 
     /** Returns the new gateway's index once it serves requests. */
     int startGateway(Clock clock, Duration parentTimeout) throws IOException {
-        int index = gateways.size();
+        return startGateway(gateways.size(), clock, parentTimeout);
+    }
+
+    /** Stops the gateway if it runs, and starts it from its directory, on a new port. */
+    void restartGateway(int index) throws IOException {
+        stopGateway(index);
+        startGateway(index, Clock.systemUTC(), TIMEOUT);
+    }
+
+    Path getGatewayDirectory(int index) throws IOException {
+        return Files.createDirectories(directory.resolve("gateway-" + index));
+    }
+
+    private int startGateway(int index, Clock clock, Duration parentTimeout) throws IOException {
         String name = "gateway-" + index;
         List<ApiToken> tokens =
                 List.of(new ApiToken("admin", ApiToken.ADMIN_ROLE, ApiToken.hashSecret(ADMIN_TOKEN), 0, 0));
         GatewayConfig config = new GatewayConfig(
-                name, new Address(Address.LOOPBACK, 0), parentAddresses, Map.copyOf(domainAddresses), tokens, false);
-        gateways.add(new Gateway(
+                name,
+                new Address(Address.LOOPBACK, 0),
+                parentAddresses,
+                Map.copyOf(domainAddresses),
+                tokens,
+                false,
+                "");
+        Gateway gateway = new Gateway(
                 config,
-                directory.resolve(name + "-revoked.pb"),
+                UnaryOperator.identity(),
+                new ProcessDirectory(getGatewayDirectory(index)),
                 issueCredentials(Role.GATEWAY, name),
                 clock,
-                parentTimeout));
+                parentTimeout);
+        if (index == gateways.size()) {
+            gateways.add(gateway);
+        } else {
+            gateways.set(index, gateway);
+        }
         await().atMost(TIMEOUT)
                 .until(() -> sendRequest(index, "", "GET", "/readyz", "").getStatus() == 200);
         return index;
@@ -238,7 +268,20 @@ final class TestCluster implements AutoCloseable {
                 .build();
     }
 
-    private Path getAuthorityFile() {
+    /** Returns the TLS context of a server on loopback, whose certificate is from {@link #getAuthorityFile}. */
+    SSLContext createServerContext() throws IOException {
+        Credentials credentials = Credentials.load(issueServerFiles());
+        replicaCredentials.add(credentials);
+        return ServiceClients.createTlsContext(directory, getAuthorityFile().toString(), credentials);
+    }
+
+    /** Returns the directory of such a server's key and certificate. */
+    Path issueServerFiles() throws IOException {
+        issueCredentials(Role.GATEWAY, "server").close();
+        return directory.resolve("server");
+    }
+
+    Path getAuthorityFile() {
         return directory.resolve("authority").resolve(PemFiles.AUTHORITY);
     }
 
@@ -266,6 +309,8 @@ final class TestCluster implements AutoCloseable {
                     .setDomainB(next)
                     .setCapacityKbps(1_000_000);
         }
+        inventory.addSharedSrlgsBuilder().setNumber(DUCT_SRLG).setId("duct");
+        inventory.getBoundaryLinksBuilder(2).addSharedSrlgs(DUCT_SRLG);
         inventory.addEndpointsBuilder().setNumber(0).setId("pmu-1").setDomain(0);
         inventory.addEndpointsBuilder().setNumber(1).setId("pdc-1").setDomain(2);
         return inventory.build();

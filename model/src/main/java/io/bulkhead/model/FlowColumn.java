@@ -31,6 +31,7 @@ record FlowColumn(FlowField field, int exponent) {
             Map.entry("diversity", Pattern.compile("divers|disjoint|redundan|standby|^div$")),
             Map.entry("exclude_domains", Pattern.compile("excl|avoid|forbid|^domains$")),
             Map.entry("bidirectional", Pattern.compile("bidi|duplex|twoway|both(way|dir)|^direction")),
+            Map.entry("preemptible", Pattern.compile("preempt|bumpable")),
             Map.entry("priority", Pattern.compile("prio|^pri$")),
             Map.entry("pinned", Pattern.compile("pinn|^pin$")));
 

@@ -1,5 +1,6 @@
 package io.bulkhead.model;
 
+import io.bulkhead.model.io.SpreadsheetText;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
@@ -47,7 +48,6 @@ final class FlowCsv {
         return new FlowCsv().readRows(findHeader(reader), reader, hasFinalLineEnd);
     }
 
-    /** Every cell is an ID, a number, an address or a keyword, so none can start a spreadsheet formula. */
     static void writeFlows(Writer writer, Iterable<FlowSpec> specs) throws IOException {
         CSVPrinter printer = new CSVPrinter(
                 writer, CSVFormat.RFC4180.builder().setRecordSeparator('\n').get());
@@ -57,7 +57,8 @@ final class FlowCsv {
         for (FlowSpec spec : specs) {
             printer.printRecord(columns.stream()
                     .map(field ->
-                            field.getValues(spec).stream().map(String::valueOf).collect(Collectors.joining("|"))));
+                            field.getValues(spec).stream().map(String::valueOf).collect(Collectors.joining("|")))
+                    .map(SpreadsheetText::escapeCell));
         }
         printer.flush();
     }
@@ -247,6 +248,8 @@ final class FlowCsv {
         }
         if (field.descriptor().isRepeated()) {
             LIST_SEPARATOR.splitAsStream(cell).forEach(element -> field.addValue(builder, element));
+        } else if (field.descriptor().getNumber() == FlowSpec.DESCRIPTION_FIELD_NUMBER) {
+            field.addValue(builder, SpreadsheetText.unescapeCell(cell));
         } else {
             field.addValue(builder, column.convertCell(cell));
         }

@@ -94,7 +94,9 @@ record FlowField(FieldDescriptor descriptor, @Nullable FieldDescriptor member) {
     boolean needsColumn(Iterable<FlowSpec> specs) {
         return isAlwaysWritten()
                 || StreamSupport.stream(specs.spliterator(), false)
-                        .anyMatch(spec -> spec.getAllFields().containsKey(descriptor));
+                        .anyMatch(spec -> descriptor.isRepeated()
+                                ? spec.getRepeatedFieldCount(descriptor) > 0
+                                : spec.hasField(descriptor));
     }
 
     /** Sets this field from {@code text}, or appends to it if it is a list. */

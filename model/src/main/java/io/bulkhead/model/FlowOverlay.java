@@ -4,6 +4,7 @@ import io.bulkhead.model.match.MatchConflicts;
 import io.bulkhead.model.match.MatchIndex;
 import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.model.match.Selector;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,10 @@ public final class FlowOverlay {
 
     /** Returns the flows that a put of {@code spec} adds. It modifies its others. */
     public static List<FlowSpec> listAddedFlows(@Nullable FlowSpec stored, FlowSpec spec) {
-        List<FlowSpec> storedFlows = stored == null ? List.of() : Receivers.listFlows(stored);
+        if (stored == null) {
+            return Receivers.listFlows(spec);
+        }
+        List<FlowSpec> storedFlows = Receivers.listFlows(stored);
         return Receivers.listFlows(spec).stream()
                 .filter(flow -> storedFlows.stream()
                         .noneMatch(other -> other.getId().equals(flow.getId()) && hasSameMatches(other, flow)))
@@ -125,9 +129,10 @@ public final class FlowOverlay {
     }
 
     private List<Selector> listSelectors(FlowSpec spec) {
-        return PacketMatches.listDirections(spec).stream()
-                .flatMap(direction ->
-                        Selector.listSelectors(direction, base.getPortGroup(direction.getSource())).stream())
-                .toList();
+        List<Selector> selectors = new ArrayList<>(2);
+        for (FlowSpec direction : PacketMatches.listDirections(spec)) {
+            selectors.addAll(Selector.listSelectors(direction, base.getPortGroup(direction.getSource())));
+        }
+        return selectors;
     }
 }

@@ -19,13 +19,17 @@ public final class FlowSpecs {
     public static final int MAX_PRIORITY = 7;
     public static final int MAX_PORT = 65_535;
     public static final int MAX_EXCLUDED_DOMAIN_COUNT = 256;
+    public static final int MAX_DESCRIPTION_LENGTH = 200;
 
     private static final Pattern ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+    private static final Pattern LINE_BREAK_OR_TAB = Pattern.compile("[\\v\\t]+");
+    private static final Pattern SURROUNDING_SPACE = Pattern.compile("^\\h+|\\h+$");
+    private static final Pattern CONTROL_OR_SURROGATE = Pattern.compile("[\\p{Cc}\\p{Cs}]");
 
     private FlowSpecs() {}
 
     /**
-     * Returns {@code spec} with its lists sorted and distinct, so that equal requests compare equal.
+     * Returns {@code spec} with its lists sorted and distinct and its description on one line, so that equal requests compare equal.
      *
      * @throws InvalidFieldException that names every invalid field
      */
@@ -38,7 +42,7 @@ public final class FlowSpecs {
         errors.runCheck(() -> validateId("id", request.getId()));
         errors.runCheck(() -> validateId("source", request.getSource()));
         Receivers.checkSpec(request, errors);
-        FlowSpec spec = MatchRules.checkSpec(request, errors);
+        FlowSpec spec = normalizeDescription(MatchRules.checkSpec(request, errors), errors);
         errors.checkRange("bandwidth_kbps", spec.getBandwidthKbps(), 1, MAX_BANDWIDTH_KBPS);
         errors.checkRange("max_latency_us", spec.getMaxLatencyUs(), 1, MAX_LATENCY_US);
         errors.checkRange("priority", spec.getPriority(), 0, MAX_PRIORITY);
@@ -54,6 +58,9 @@ public final class FlowSpecs {
         errors.runCheck(() -> spec.getExcludeDomainsList().forEach(domain -> validateId("exclude_domains", domain)));
         if (!spec.getDiversityGroup().isEmpty()) {
             errors.runCheck(() -> validateId("diversity_group", spec.getDiversityGroup()));
+        }
+        if (spec.getPreemptible() && spec.getPinned()) {
+            errors.addError("preemptible", "true", "must be false with pinned, since a pinned flow keeps its paths");
         }
         if (spec.getProtection() == Protection.UNRECOGNIZED) {
             errors.addError(
@@ -75,6 +82,24 @@ public final class FlowSpecs {
                 .addAllDiversity(new TreeSet<>(spec.getDiversityList()))
                 .clearExcludeDomains()
                 .addAllExcludeDomains(new TreeSet<>(spec.getExcludeDomainsList()))
+                .build();
+    }
+
+    private static FlowSpec normalizeDescription(FlowSpec spec, FieldErrors errors) {
+        String text = spec.getDescription();
+        if (text.isEmpty()) {
+            return spec;
+        }
+        if (text.codePointCount(0, text.length()) > MAX_DESCRIPTION_LENGTH) {
+            errors.addError("description", text, "must have at most " + MAX_DESCRIPTION_LENGTH + " characters");
+            return spec;
+        }
+        String line = LINE_BREAK_OR_TAB.matcher(text).replaceAll(" ");
+        if (CONTROL_OR_SURROGATE.matcher(line).find()) {
+            errors.addError("description", text, "must not have a control character or an unpaired surrogate");
+        }
+        return spec.toBuilder()
+                .setDescription(SURROUNDING_SPACE.matcher(line).replaceAll(""))
                 .build();
     }
 

@@ -82,6 +82,15 @@ public final class Receivers {
         return requestId + SEPARATOR + receiver;
     }
 
+    /** Returns {@code flowId} if it is a valid ID, or "ID/RECEIVER" of two. */
+    public static String validateFlowId(String field, String flowId) {
+        String requestId = FlowSpecs.validateId(field, getRequestId(flowId));
+        if (isReceiverId(flowId)) {
+            FlowSpecs.validateId(field, flowId.substring(requestId.length() + 1));
+        }
+        return flowId;
+    }
+
     public static String getRequestId(String flowId) {
         return isReceiverId(flowId) ? flowId.substring(0, flowId.indexOf(SEPARATOR)) : flowId;
     }

@@ -24,7 +24,6 @@ final class ControllerLoop implements Executor {
     private long idleWaitNs = Controller.MAX_STEP_INTERVAL_NS;
     private volatile boolean isStopped;
     private volatile boolean isBusy;
-    private volatile boolean isUrgent;
     private volatile long batchStartNs;
 
     /**
@@ -71,11 +70,6 @@ final class ControllerLoop implements Executor {
         return isBusy ? System.nanoTime() - batchStartNs : 0;
     }
 
-    /** Returns {@link Controller#isUrgent} as of the last step. Thread-safe. */
-    boolean isUrgent() {
-        return isUrgent;
-    }
-
     private void runLoop() {
         boolean hasWork = false;
         while (!isStopped) {
@@ -88,7 +82,6 @@ final class ControllerLoop implements Executor {
             batch.forEach(this::runInput);
             batch.clear();
             hasWork = stepController();
-            isUrgent = controller != null && controller.isUrgent();
             isBusy = false;
         }
     }

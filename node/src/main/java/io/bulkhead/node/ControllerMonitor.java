@@ -35,6 +35,7 @@ record ControllerMonitor(
         return new ControllerStatus(
                 config.name(),
                 config.group(),
+                config.site(),
                 isReady(),
                 term != 0,
                 term,

@@ -4,6 +4,7 @@ import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.leadership.HandoverPolicy.Downstream;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.MonitoringServer;
+import io.bulkhead.deployment.PeerAddresses;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.Service;
 import io.bulkhead.deployment.administration.AdminRequest;
@@ -52,8 +53,12 @@ public final class ControllerProcess extends ReplicaProcess {
             Credentials credentials = loadCredentials(directory, config);
             Executor workers = createWorkers();
             addResource(loop::stop);
-            Transport transport = addResource(
-                    new Transport(credentials, config.isDomain() ? 1 : limitToCoreCount(MAX_PARENT_IO_THREAD_COUNT)));
+            PeerAddresses peerAddresses = PeerAddresses.follow(directory, config);
+            Transport transport = addResource(new Transport(
+                    credentials,
+                    config.isDomain() ? 1 : limitToCoreCount(MAX_PARENT_IO_THREAD_COUNT),
+                    "io",
+                    peerAddresses));
             Tier tier = config.isDomain()
                     ? new DomainTier(
                             config, directory.readDomainInventory(), credentials, transport, loop, domainFactory)
@@ -64,8 +69,8 @@ public final class ControllerProcess extends ReplicaProcess {
             leadership = new Leadership(
                     tier, new StoredInventory(directory, tier.getInventoryRules()), loop, workers, this::fail);
             long storeBytes = STORE_BYTES_PER_INVENTORY_BYTE * Files.size(directory.getInventoryFile());
-            replica = addResource(
-                    Replica.start(createReplicaConfig(config, directory, credentials), storeBytes, leadership, loop));
+            replica = addResource(Replica.start(
+                    createReplicaConfig(config, directory, credentials, peerAddresses), storeBytes, leadership, loop));
             transport.listen(
                     config.getListenAddress(Service.ADMINISTRATION),
                     new MessageProtocol<>(
@@ -85,7 +90,7 @@ public final class ControllerProcess extends ReplicaProcess {
             if (!config.isDomain()) {
                 warmUpParent(directory.readParentInventory(), workers);
             } else {
-                prepareForStorms(directory.readDomainInventory(), transport, workers);
+                warmUpDomain(directory.readDomainInventory(), workers);
             }
 
             ControllerMonitor monitor = new ControllerMonitor(config, credentials, replica, loop, leadership);
@@ -115,10 +120,9 @@ public final class ControllerProcess extends ReplicaProcess {
                 .run();
     }
 
-    private void prepareForStorms(DomainInventory inventory, Transport transport, Executor workers) {
+    private static void warmUpDomain(DomainInventory inventory, Executor workers) {
         if (inventory.getSwitchesCount() >= MIN_WARM_UP_SWITCH_COUNT) {
             workers.execute(() -> DomainWarmUp.run(inventory));
-            IdleCollector.start(transport, loop::isUrgent, workers);
         }
     }
 
@@ -130,10 +134,13 @@ public final class ControllerProcess extends ReplicaProcess {
     }
 
     private static ReplicaConfig createReplicaConfig(
-            ControllerConfig config, ProcessDirectory directory, Credentials credentials) throws IOException {
+            ControllerConfig config, ProcessDirectory directory, Credentials credentials, PeerAddresses peerAddresses)
+            throws IOException {
         List<Member> peers = config.replicas().entrySet().stream()
                 .filter(entry -> !entry.getKey().equals(config.name()))
-                .map(entry -> new Member(entry.getKey(), entry.getValue().toSocketAddress()))
+                .map(entry -> new Member(
+                        entry.getKey(),
+                        () -> peerAddresses.apply(entry.getValue()).toSocketAddress()))
                 .toList();
         return new ReplicaConfig(
                 config.group(),

@@ -24,8 +24,11 @@ final class DomainWarmUp {
     static final String LOG_CONTEXT_KEY = "warmUp";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DomainWarmUp.class);
-    private static final int TERM_COUNT = 3;
-    private static final int CUTS_PER_TERM = 10;
+    private static final int TERM_COUNT = 2;
+
+    /** In all, enough calls for the compiler to take the methods that run once in a cut. */
+    private static final int CUTS_PER_TERM = 4;
+
     private static final int LINKS_PER_CUT = 3;
     private static final int STEPS_PER_PHASE = 8;
     private static final long STEP_INTERVAL_NS = 500_000_000;

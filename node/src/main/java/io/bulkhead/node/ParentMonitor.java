@@ -43,6 +43,7 @@ record ParentMonitor(
         return new ControllerStatus(
                 config.name(),
                 config.group(),
+                config.site(),
                 isReady(),
                 isLeader,
                 isLeader ? status.generation() : 0,

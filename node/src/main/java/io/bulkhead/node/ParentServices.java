@@ -6,6 +6,7 @@ import io.bulkhead.attestation.wire.ReplicaOutput;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.Service;
+import io.bulkhead.model.ParentInventory;
 import io.bulkhead.replay.Generation;
 import io.bulkhead.replay.PeerEndpoint;
 import io.bulkhead.replay.StateMachine;
@@ -32,6 +33,7 @@ final class ParentServices implements StateMachine.Factory {
     ParentServices(
             ControllerConfig config,
             ProcessDirectory directory,
+            ParentInventory fileInventory,
             Transport transport,
             PeerEndpoint peers,
             ConnectionListener<SignedInput, ReplicaOutput> listener)
@@ -44,7 +46,7 @@ final class ParentServices implements StateMachine.Factory {
                         peer -> peer.role() == Role.CONTROLLER
                                 && !peer.group().equals(config.group())
                                 && !blocklist.isBlocked(peer.group()),
-                        ChildLimits.compute(directory.readParentInventory()),
+                        ChildLimits.compute(fileInventory),
                         listener));
         transport.listen(
                 config.getListenAddress(Service.GATEWAYS),

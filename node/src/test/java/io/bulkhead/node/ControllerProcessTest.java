@@ -118,7 +118,8 @@ final class ControllerProcessTest {
                         "parent",
                         config.parents(),
                         false,
-                        false));
+                        false,
+                        ""));
                 processes.add(new ControllerProcess(directory, DomainFactory.STANDARD, RegionFactory.STANDARD));
                 transport.connect(
                         config.getListenAddress(Service.GATEWAYS),

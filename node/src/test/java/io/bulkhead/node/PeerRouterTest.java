@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 final class PeerRouterTest implements PeerHandler<String, String> {
     private final List<String> events = new ArrayList<>();
     private final PeerRouter<String, String> router =
-            new PeerRouter<>(message -> message.startsWith("welcome"), peer -> events.add("blame " + peer));
+            new PeerRouter<>(message -> message.startsWith("welcome"), peer -> events.add("penalize " + peer));
     private final Connection<String> connection = new Connection<>() {
         @Override
         public void send(String message) {}
@@ -70,7 +70,7 @@ final class PeerRouterTest implements PeerHandler<String, String> {
         router.attachHandler(this);
 
         assertThatThrownBy(() -> router.onMessage(connection, "invalid")).hasMessage("invalid");
-        assertThat(events).endsWith("blame parent");
+        assertThat(events).endsWith("penalize parent");
     }
 
     @Override

@@ -142,8 +142,8 @@ public interface DataPlane {
 
     /**
      * Raises the {@code generation_id} of the master role. The caller logs it, so that a switch with a higher one
-     * shows that the log lacks changes. The next flush confirms it at each switch with changes since the last call. Any other
-     * switch gets it before its next change, or at the driver's next tick.
+     * shows that the log lacks changes. The next flush confirms it at each switch with changes since the last call.
+     * Any other switch gets it before its next flushed change, and a few get it at each tick of the driver.
      */
     void setGeneration(long generation);
 
@@ -212,6 +212,11 @@ public interface DataPlane {
 
     /** Sends the changes of one switch. It may leave the barrier, and so the switch's reply, to the next flush or tick. */
     default void sendChanges(int switchNumber) {
+        flush(() -> {});
+    }
+
+    /** Sends all changes and frames at once. It may request no reply, so only a flush after {@link #setGeneration} confirms them. */
+    default void sendSwitchovers() {
         flush(() -> {});
     }
 

@@ -153,13 +153,13 @@ class MeterChangeTest {
     @ValueSource(booleans = {false, true})
     void loweredHopPassesQueuedPacketsForDrainTime(boolean changesLeader) {
         putHop(QueueModel.getHopLimit(RESERVED_KBPS, BULK));
-        MeterLimit lingeringLimit = QueueModel.getHopLimit(1, BULK);
-        putHop(lingeringLimit);
+        MeterLimit leastLimit = QueueModel.getHopLimit(1, BULK);
+        putHop(leastLimit);
         if (changesLeader) {
             replica.driver.closeDataPlane();
             replica = new TestReplica(domain);
             dataPlane = replica.driver.openDataPlane();
-            dataPlane.putHop(FIRST_BOUNDARY, ROUTE, BULK, lingeringLimit, START);
+            dataPlane.putHop(FIRST_BOUNDARY, ROUTE, BULK, leastLimit, START);
             dataPlane.start(2, replica);
             domain.runEvents();
         }
@@ -170,7 +170,7 @@ class MeterChangeTest {
         advanceTime(500);
         assertThat(sendUntilMetered(true)).as("the rate is free at once").isLessThanOrEqualTo(FRAME_KBIT);
         advanceTime(60_000);
-        assertThat(sendUntilMetered(true)).isLessThanOrEqualTo(lingeringLimit.burstKbit());
+        assertThat(sendUntilMetered(true)).isLessThanOrEqualTo(leastLimit.burstKbit());
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjDoubleConsumer;
@@ -32,14 +33,18 @@ final class GenerationRunner {
 
     private static final int BATCH_OVERHEAD_BYTES = 16 << 10;
 
+    /** Below the least interval of the steps that a replica forces, which would otherwise queue beside the leader's. */
+    private static final long MAX_STEP_LAG_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private record Commit(long count, long knownNs) {}
 
     private final LeaderOutbox outbox = new LeaderOutbox();
 
     private final long generation;
     private final ReplayContext context;
+    private final PeerEndpoint peers;
     private final List<OutputGate> gates;
-    private final CrawlDetector commitDelays;
+    private final SlowLeaderDetector commitDelays;
 
     private final ArrayDeque<Commit> unannouncedCommits = new ArrayDeque<>();
     private final AtomicInteger backlogCount = new AtomicInteger();
@@ -53,11 +58,15 @@ final class GenerationRunner {
     private volatile long executedTimeNs;
     private volatile long lastStepTimeNs;
 
+    /** The time of the last batch at the previous {@link #checkBacklog}. */
+    private volatile long checkedBatchTimeNs = Long.MIN_VALUE;
+
     /** Belongs to the controller's thread. */
     private @Nullable Execution execution;
 
     GenerationRunner(GenerationStart start, ReplayContext context, PeerEndpoint peers) {
         this.context = context;
+        this.peers = peers;
         generation = start.generation();
         lastBatchTimeNs = start.timeNs();
         lastStepTimeNs = start.timeNs();
@@ -65,14 +74,16 @@ final class GenerationRunner {
         gates = context.executors().outputs().stream()
                 .map(executor -> new OutputGate(generation, peers, executor))
                 .toList();
-        commitDelays = new CrawlDetector("announcements of commits", context.ordering());
+        commitDelays = new SlowLeaderDetector("announcements of commits", context.ordering());
     }
 
+    /** Offers the generation only then, so that no input waits, and ages, in a queue of batches meanwhile. */
     void buildController(GenerationStart start, StoreContents store) {
         runOnController(() -> {
             try {
                 execution = new Execution(start, store, context, this::addCompletion);
                 LOG.info("Executing generation {}", generation);
+                offerUnlessEnded();
             } catch (InvalidProtocolBufferException e) {
                 throw new UncheckedIOException(e);
             }
@@ -114,7 +125,12 @@ final class GenerationRunner {
     }
 
     ByteString takeLeaderData() {
-        return outbox.takeData(backlogStepCount.get() > 0);
+        return outbox.takeData(mustOmitStep());
+    }
+
+    /** A step that waits in the queue of batches delays every later input, and adds its own length to each round. */
+    private boolean mustOmitStep() {
+        return backlogStepCount.get() > 0 || lastBatchTimeNs - executedTimeNs > MAX_STEP_LAG_NS;
     }
 
     void setLeader(boolean isLeader) {
@@ -122,12 +138,25 @@ final class GenerationRunner {
         runOnController(() -> Objects.requireNonNull(execution).setLeader(isLeader));
     }
 
-    void end() {
+    private synchronized void offerUnlessEnded() {
+        if (!hasEnded) {
+            peers.offerGeneration(generation);
+        }
+    }
+
+    synchronized void end() {
         hasEnded = true;
     }
 
     int getBacklogCount() {
         return backlogCount.get();
+    }
+
+    /** Returns whether a batch from before the previous call still waits for the controller. */
+    boolean checkBacklog() {
+        boolean hasBacklog = !hasEnded && executedTimeNs < checkedBatchTimeNs;
+        checkedBatchTimeNs = lastBatchTimeNs;
+        return hasBacklog;
     }
 
     boolean isOverloaded() {
@@ -141,7 +170,7 @@ final class GenerationRunner {
     boolean hasWork() {
         return outbox.hasCompletions()
                 || (awaitsCommit && outbox.hasUnannouncedCommits())
-                || (backlogStepCount.get() == 0 && (hasControllerWork || lastStepTimeNs != lastBatchTimeNs));
+                || (!mustOmitStep() && (hasControllerWork || lastStepTimeNs != lastBatchTimeNs));
     }
 
     /** Runs on the controller's thread. */

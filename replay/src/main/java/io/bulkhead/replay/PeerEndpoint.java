@@ -169,6 +169,12 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
         sendMessage(origin, ReplicaOutput.newBuilder().setOutput(output));
     }
 
+    synchronized void sendBacklog() {
+        List.copyOf(connectionsByOrigin.keySet())
+                .forEach(
+                        origin -> sendMessage(origin, ReplicaOutput.newBuilder().setHasBacklog(true)));
+    }
+
     private void sendOffer(String origin) {
         Offer.Builder offer = Offer.newBuilder()
                 .setGeneration(offeredGeneration)

@@ -29,7 +29,6 @@ public final class Replay implements Application {
     public void startGeneration(GenerationStart start, StoreContents store) {
         GenerationRunner started = new GenerationRunner(start, context, peers);
         runner = started;
-        peers.offerGeneration(start.generation());
         started.buildController(start, store);
     }
 
@@ -80,6 +79,14 @@ public final class Replay implements Application {
     @Override
     public ByteString takeLeaderData() {
         return getRunner().takeLeaderData();
+    }
+
+    /** Must be called once a second, on any thread but the controller's. Keeps the peers from replacing their sessions. */
+    public void reportBacklog() {
+        GenerationRunner current = runner;
+        if (current != null && current.checkBacklog()) {
+            peers.sendBacklog();
+        }
     }
 
     /** Must run on the controller's thread. */

@@ -57,9 +57,17 @@ final class SessionTable {
     List<PendingOutput> finishBatch(long nowNs) {
         removeClosedSessions();
         openSessions.forEach(session -> session.keepAlive(nowNs));
+        return takeOutputs();
+    }
+
+    List<PendingOutput> takeOutputs() {
         List<PendingOutput> finished = outputs;
         outputs = new ArrayList<>();
         return finished;
+    }
+
+    boolean hasHadSession() {
+        return !sessionsByOrigin.isEmpty();
     }
 
     int getSessionCount() {

@@ -50,6 +50,8 @@ final class ReplayFixture
     Executor controller = Runnable::run;
     long lagMs;
     int stepCount;
+    int backlogReportCount;
+    long offeredGeneration;
 
     BiConsumer<Connection<StringValue>, String> onRequest = (connection, text) -> {};
 
@@ -75,6 +77,17 @@ final class ReplayFixture
                 new GenerationStart(GENERATION, 0, 0, ByteString.copyFrom(new byte[32])), unused -> table);
         replay.onCommitted(0);
         addInput(GATEWAY, SessionInput.newBuilder());
+    }
+
+    /** Begins the next generation, in which no peer has a session. */
+    void restartGeneration() {
+        inputs.clear();
+        inputCounts.clear();
+        batchIndex = 0;
+        replay.endGeneration();
+        replay.startGeneration(
+                new GenerationStart(GENERATION + 1, 0, 0, ByteString.copyFrom(new byte[32])),
+                unused -> new Long2ObjectOpenHashMap<>());
     }
 
     Generation getGeneration() {
@@ -187,6 +200,8 @@ final class ReplayFixture
     private final class GatewayConnection implements Connection<ReplicaOutput> {
         @Override
         public void send(ReplicaOutput message) {
+            offeredGeneration = message.hasOffer() ? message.getOffer().getGeneration() : offeredGeneration;
+            backlogReportCount += message.getHasBacklog() ? 1 : 0;
             try {
                 if (message.getOutput().hasMessage()) {
                     replies.add(StringValue.parseFrom(message.getOutput().getMessage())

@@ -3,6 +3,7 @@ package io.bulkhead.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.StringValue;
 import io.bulkhead.agreement.Deposition;
 import io.bulkhead.attestation.wire.ConnectionLoss;
@@ -54,6 +55,51 @@ final class ReplayTest {
         }
 
         assertThat(fixture.stepCount).isEqualTo(expectedStepCount);
+    }
+
+    /** One of the waiting batches may have a forced step, which the leader does not know of. */
+    @Test
+    void omitsItsOwnStepsWhileBatchesWaitForTheController() throws InvalidProtocolBufferException {
+        List<Runnable> backlog = new ArrayList<>();
+        fixture.controller = backlog::add;
+        for (int count = 0; count < 5; count++) {
+            fixture.executeBatch(
+                    LeaderData.newBuilder().setOmitsStep(true).build().toByteString());
+        }
+        assertThat(LeaderData.parseFrom(fixture.replay.takeLeaderData()).getOmitsStep())
+                .isTrue();
+
+        backlog.forEach(Runnable::run);
+        assertThat(LeaderData.parseFrom(fixture.replay.takeLeaderData()).getOmitsStep())
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 4", "true, 0"})
+    void offersAGenerationOnceItsControllerIsBuiltUnlessItHasEnded(boolean hasEnded, long expectedGeneration) {
+        List<Runnable> tasks = new ArrayList<>();
+        fixture.controller = tasks::add;
+        fixture.restartGeneration();
+        assertThat(fixture.offeredGeneration).isZero();
+        if (hasEnded) {
+            fixture.replay.endGeneration();
+        }
+
+        tasks.forEach(Runnable::run);
+
+        assertThat(fixture.offeredGeneration).isEqualTo(expectedGeneration);
+    }
+
+    @Test
+    void clockWaitsForTheFirstSession() {
+        fixture.restartGeneration();
+        fixture.advanceTime(3_000);
+        assertThat(fixture.getGeneration().getTimeNs()).isEqualTo(200_000_000);
+
+        fixture.addInput(ReplayFixture.GATEWAY, SessionInput.newBuilder());
+        fixture.advanceTime(ReplayFixture.BATCH_INTERVAL_MS + 1_000);
+
+        assertThat(fixture.getGeneration().getTimeNs()).isEqualTo(1_200_000_000);
     }
 
     @Test
@@ -130,6 +176,23 @@ final class ReplayTest {
 
         assertThat(fixture.replies).hasSize(12);
         assertThat(fixture.events).isEmpty();
+    }
+
+    @Test
+    void reportsABacklogOnlyForABatchThatHasWaitedSinceThePreviousCheck() {
+        List<Runnable> backlog = new ArrayList<>();
+        fixture.controller = backlog::add;
+        fixture.advanceTime(100);
+
+        fixture.replay.reportBacklog();
+        assertThat(fixture.backlogReportCount).isZero();
+        fixture.replay.reportBacklog();
+        assertThat(fixture.backlogReportCount).isOne();
+
+        backlog.forEach(Runnable::run);
+        fixture.advanceTime(100);
+        fixture.replay.reportBacklog();
+        assertThat(fixture.backlogReportCount).isOne();
     }
 
     @Test

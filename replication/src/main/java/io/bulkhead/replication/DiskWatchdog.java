@@ -23,7 +23,7 @@ final class DiskWatchdog {
 
     DiskWatchdog(FailureDetector failureDetector, Tuning tuning) {
         this.failureDetector = failureDetector;
-        probeIntervalNs = tuning.heartbeatInterval().toNanos();
+        probeIntervalNs = tuning.heartbeatInterval().toNanos() * 5 / 2;
     }
 
     /** Runs {@code operation}, which waits for the disk. */

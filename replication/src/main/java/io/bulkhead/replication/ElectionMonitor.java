@@ -310,7 +310,10 @@ final class ElectionMonitor {
         // Ratis would stay a candidate for ever if it could not write its vote.
         directory.checkWritable();
         long term = Math.max(ownTerm, adoptHighestTerm(states.values()));
-        LOGGER.info("Standing for election in term {}", term + 1);
+        LOGGER.info(
+                "Standing for election in term {}; a leader may be silent for {} ms",
+                term + 1,
+                TimeUnit.NANOSECONDS.toMillis(failureDetector.getSilenceLimitNs()));
         searchStartNs = nowNs;
         RatisInternals.startElection(division, term);
     }

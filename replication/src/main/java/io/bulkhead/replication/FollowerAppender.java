@@ -45,9 +45,9 @@ final class FollowerAppender extends LogAppenderBase {
     private static final long HEDGE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(30);
 
     /** A request through Ratis costs five times as much as a heartbeat, so only one heartbeat in this many carries a few changes. */
-    private static final int HEARTBEATS_PER_UPDATE = 4;
+    private static final int HEARTBEATS_PER_UPDATE = 10;
 
-    private static final int MAX_UNANNOUNCED_ENTRY_COUNT = 8;
+    private static final int MAX_UNANNOUNCED_ENTRY_COUNT = 16;
 
     private final PeerClient client;
     private final Collection<FollowerInfo> allFollowers;
@@ -108,9 +108,9 @@ final class FollowerAppender extends LogAppenderBase {
                 if (idleNs <= 0) {
                     heartbeatDueNs = System.nanoTime() + heartbeatIntervalNs;
                     updateDueIndexes();
-                    sendNext();
+                    sendNext(HeapMonitor.isFullCollectionNear());
                 } else if (!logsMatch || getFollower().getNextIndex() < dueIndex) {
-                    sendNext();
+                    sendNext(false);
                 } else {
                     awaitDueEntries(idleNs);
                 }
@@ -205,8 +205,11 @@ final class FollowerAppender extends LogAppenderBase {
         return matchIndex == RaftLog.INVALID_LOG_INDEX || betterCount < (allFollowers.size() + 1) / 2;
     }
 
-    private void sendNext() throws RaftLogIOException, InterruptedException {
+    private void sendNext(boolean expectsPause) throws RaftLogIOException, InterruptedException {
         try {
+            if (expectsPause) {
+                client.sendPauseWarning();
+            }
             SnapshotInfo snapshot = shouldInstallSnapshot();
             if (logsMatch
                     && deliveredCommitIndex == announcedCommitIndex

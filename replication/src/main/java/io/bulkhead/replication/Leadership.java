@@ -73,7 +73,7 @@ final class Leadership {
     /** Declines if the listener is busy, since the leader's entries wait behind this call. */
     int answerSurvey(Survey survey) {
         return CompletableFuture.supplyAsync(() -> listener.answerSurvey(survey), listenerExecutor)
-                .completeOnTimeout(Survey.DECLINED, tuning.heartbeatInterval().toNanos(), TimeUnit.NANOSECONDS)
+                .completeOnTimeout(Survey.DECLINED, tuning.heartbeatInterval().toNanos() * 5 / 2, TimeUnit.NANOSECONDS)
                 .join();
     }
 

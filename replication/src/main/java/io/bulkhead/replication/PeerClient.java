@@ -101,6 +101,10 @@ final class PeerClient {
         call(FrameType.HEARTBEAT, Longs.toByteArray(term), CALL_TIMEOUT_FACTOR);
     }
 
+    void sendPauseWarning() throws IOException {
+        call(FrameType.PAUSE_WARNING, new byte[0], CALL_TIMEOUT_FACTOR);
+    }
+
     int sendSurvey(Survey survey) throws IOException {
         return Ints.fromByteArray(call(FrameType.SURVEY, survey.toByteArray(), CALL_TIMEOUT_FACTOR));
     }
@@ -206,8 +210,8 @@ final class PeerClient {
         try {
             if (connection == null) {
                 // Resolved on each attempt, since a replacement may have the same name and a new address.
-                callSocket.connect(new InetSocketAddress(
-                        peer.address().getHostString(), peer.address().getPort()));
+                InetSocketAddress address = peer.address().get();
+                callSocket.connect(new InetSocketAddress(address.getHostString(), address.getPort()));
                 connection = new PeerConnection(callSocket, sslContext, true, Set.of(peer.id()));
             }
             connection.write(type, body, this::recordProgress);

@@ -37,7 +37,9 @@ final class PeerConnection {
         /** Precedes the answer to a request that arrives slowly. The request may be waiting in buffers on the way. */
         PROGRESS,
         /** Precedes an answer, and asks for a new connection, on which the server presents its new certificate. */
-        RENEW
+        RENEW,
+        /** The leader expects a pause of its process. */
+        PAUSE_WARNING
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Frames are never compared, and a copy would cost a megabyte.

@@ -79,6 +79,7 @@ final class PeerService {
             case HEARTBEAT -> acceptHeartbeat(peerId, Longs.fromByteArray(body));
             case SURVEY -> answerSurvey(Survey.parse(body));
             case CALL -> answerCall(body);
+            case PAUSE_WARNING -> acceptPauseWarning(peerId);
             case START_ELECTION -> startElection(Longs.fromByteArray(body));
             case REQUEST_VOTE ->
                 requestVote(peerId, RequestVoteRequestProto.parseFrom(body)).toByteArray();
@@ -105,6 +106,11 @@ final class PeerService {
         checkRecoveredInTerm(term);
         failureDetector.recordContact(peerId, System.nanoTime());
         RatisInternals.resetElectionTimer(division);
+        return new byte[0];
+    }
+
+    private byte[] acceptPauseWarning(String peerId) {
+        failureDetector.recordPauseWarning(peerId);
         return new byte[0];
     }
 

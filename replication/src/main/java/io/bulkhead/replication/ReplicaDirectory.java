@@ -21,7 +21,7 @@ import java.util.zip.CRC32C;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
-/** The files of one running replica, which it locks against other processes. docs/replication.md has the layout. */
+/** The files of one running replica, which it locks against other processes. The package's Javadoc has the layout. */
 final class ReplicaDirectory implements Closeable {
     static final String IDENTITY_FILE = "identity";
     static final String RAFT_DIRECTORY = "raft";

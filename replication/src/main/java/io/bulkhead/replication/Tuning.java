@@ -6,7 +6,7 @@ import java.time.Duration;
  * The timeouts and sizes of a replica.
  *
  * @param heartbeatInterval how often an idle leader contacts each follower
- * @param electionTimeout how long followers tolerate a silent leader on a machine that is not overloaded
+ * @param electionTimeout the longest that followers tolerate a silent leader on a machine that is not overloaded
  * @param ratisTimeout that of Ratis's own elections, which {@link ElectionMonitor} replaces
  * @param batchInterval the least time between two batches that are not full, under sustained load
  * @param snapshotLogBytes the least growth of the log between two snapshots
@@ -33,7 +33,7 @@ record Tuning(
     static Tuning createForStore(long expectedStoreBytes) {
         long segmentBytes = Math.max(MIN_SEGMENT_BYTES, Math.min(expectedStoreBytes, MAX_SEGMENT_BYTES));
         return new Tuning(
-                Duration.ofMillis(250),
+                Duration.ofMillis(100),
                 Duration.ofMillis(1000),
                 MAX_RATIS_TIMEOUT,
                 Duration.ofMillis(12),

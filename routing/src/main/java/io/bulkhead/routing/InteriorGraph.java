@@ -187,23 +187,32 @@ public final class InteriorGraph {
 
     /** Returns whether two legs share no link, and nothing else that {@code rules} forbids. */
     public boolean areDisjoint(Leg first, Leg second, DisjointLegs rules) {
+        for (int link : first.getLinks()) {
+            for (int other : second.getLinks()) {
+                if (link >> 1 == other >> 1 || (rules.getSrlgDisjoint() && shareSrlg(link >> 1, other >> 1))) {
+                    return false;
+                }
+            }
+        }
+        if (!rules.getNodeDisjoint()) {
+            return true;
+        }
         BitSet sharedSwitches = collectSwitches(first);
         sharedSwitches.and(collectSwitches(second));
         rules.getEndpointsList().stream()
                 .map(this::findEndpointSwitch)
                 .filter(switchNumber -> switchNumber >= 0)
                 .forEach(sharedSwitches::clear);
-        for (int link : first.getLinks()) {
-            for (int other : second.getLinks()) {
-                if (link >> 1 == other >> 1
-                        || (rules.getSrlgDisjoint()
-                                && Arrays.stream(linkSrlgs[link >> 1])
-                                        .anyMatch(srlg -> Ints.contains(linkSrlgs[other >> 1], srlg)))) {
-                    return false;
-                }
+        return sharedSwitches.isEmpty();
+    }
+
+    private boolean shareSrlg(int link, int otherLink) {
+        for (int srlg : linkSrlgs[link]) {
+            if (Ints.contains(linkSrlgs[otherLink], srlg)) {
+                return true;
             }
         }
-        return !rules.getNodeDisjoint() || sharedSwitches.isEmpty();
+        return false;
     }
 
     private BitSet collectSwitches(Leg leg) {

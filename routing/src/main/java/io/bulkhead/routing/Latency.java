@@ -31,9 +31,9 @@ public final class Latency {
 
     /** Returns the least latency between two ports whose distances in one row are {@code nearUs} and {@code farUs}. */
     public static int inferBoundUs(int nearUs, int farUs) {
-        if (farUs <= nearUs) {
-            return 0;
-        }
-        return farUs == UNREACHABLE ? UNREACHABLE : farUs - nearUs;
+        // Without branches, which a search in a full network would mispredict for most ports.
+        int differenceUs = farUs - nearUs;
+        int unreachableMask = (UNREACHABLE - 1 - farUs) >> 31;
+        return (differenceUs + (nearUs & unreachableMask)) & (-differenceUs >> 31);
     }
 }

@@ -32,11 +32,18 @@ public final class Ranks {
 
     private Ranks() {}
 
+    public static boolean isDisconnected(int rank) {
+        return rank / PRIORITY_COUNT == Urgency.DISCONNECTED.ordinal();
+    }
+
+    /** Returns whether {@code rank} is that of a disconnected flow, before or after its refusal. */
+    public static boolean lacksPath(int rank) {
+        return isDisconnected(rank) || rank / PRIORITY_COUNT == Urgency.REFUSED.ordinal();
+    }
+
     /** Returns the rank of the standby of a flow whose first path has {@code rank}. */
     public static int toStandbyRank(int rank) {
-        int urgency = rank / PRIORITY_COUNT;
-        boolean lacksPath = urgency == Urgency.DISCONNECTED.ordinal() || urgency == Urgency.REFUSED.ordinal();
-        return lacksPath ? rank + PRIORITY_COUNT : rank;
+        return lacksPath(rank) ? rank + PRIORITY_COUNT : rank;
     }
 
     /** Returns the binary logarithm of {@code bandwidthKbps}. Of the repairs of one rank, the lowest class is first. */

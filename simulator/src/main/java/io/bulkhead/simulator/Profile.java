@@ -9,5 +9,11 @@ public enum Profile {
     FULL,
 
     /** Also station LANs, any IP traffic, streams, and 1+1 protection. */
-    SUBSTATION
+    SUBSTATION,
+    /** Also preemptible flows. */
+    PREEMPTION;
+
+    boolean hasSubstations() {
+        return compareTo(SUBSTATION) >= 0;
+    }
 }

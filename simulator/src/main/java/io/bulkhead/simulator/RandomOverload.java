@@ -19,7 +19,7 @@ final class RandomOverload {
     private static final long MAX_STALL_NS = 3_800 * MILLISECOND_NS;
 
     private static final long BACKLOG_STEP_NS = 100 * MILLISECOND_NS;
-    private static final List<String> BLAME_METRICS =
+    private static final List<String> PENALTY_METRICS =
             List.of("bulkhead_slow_domains_total", "bulkhead_lossy_routes_total");
 
     private final Simulation simulation;
@@ -57,7 +57,7 @@ final class RandomOverload {
         }
     }
 
-    /** The top group stalls, or its backlog grows and shrinks. Every flow is a bystander, and no child may be blamed. */
+    /** The top group stalls, or its backlog grows and shrinks. Every flow is a bystander, and no child may be penalized. */
     private void overloadParent() {
         Group parent = simulation.cluster().getGroup(Network.PARENT_GROUP);
         Map<String, Double> metricsBefore = parent.collectMetrics();
@@ -73,7 +73,7 @@ final class RandomOverload {
         }
         scheduler.runFor(2 * MAX_STALL_NS);
         Map<String, Double> metricsAfter = parent.collectMetrics();
-        for (String name : BLAME_METRICS) {
+        for (String name : PENALTY_METRICS) {
             if (!Objects.equals(metricsAfter.get(name), metricsBefore.get(name))) {
                 throw new Violation(Violation.Invariant.CONTAINMENT, "the parent's own overload raised " + name);
             }

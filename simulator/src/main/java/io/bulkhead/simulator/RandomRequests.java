@@ -26,6 +26,7 @@ final class RandomRequests {
     private final List<FlowSpec> flows = new ArrayList<>();
     private final List<FlowSpec> deletedFlows = new ArrayList<>();
     private final boolean hasSubstations;
+    private final boolean hasPreemption;
     private int lastPort;
     private int groupDrawCount;
 
@@ -34,7 +35,8 @@ final class RandomRequests {
     }
 
     RandomRequests(Simulation simulation, Profile profile) {
-        hasSubstations = profile == Profile.SUBSTATION;
+        hasSubstations = profile.hasSubstations();
+        hasPreemption = profile == Profile.PREEMPTION;
         scheduler = simulation.scheduler();
         network = simulation.fabric().getNetwork();
         operator = simulation.getOperator();
@@ -45,7 +47,7 @@ final class RandomRequests {
     }
 
     void createPinnedFlow() {
-        putFlow(drawFlow().setPinned(true));
+        putFlow(drawFlow().setPinned(true).clearPreemptible());
     }
 
     private FlowSpec.Builder drawFlow() {
@@ -138,6 +140,9 @@ final class RandomRequests {
         if (hasSubstations) {
             boolean isDuplicated = spec.getDiversityCount() > 0 && scheduler.drawChance(0.7);
             spec.setProtection(isDuplicated ? Protection.ONE_PLUS_ONE : Protection.RESTORATION);
+        }
+        if (hasPreemption) {
+            spec.setPreemptible(!spec.getPinned() && scheduler.drawChance(0.5));
         }
         if (scheduler.drawChance(0.15)) {
             spec.addExcludeDomains(scheduler.drawElement(network.domains()).id());

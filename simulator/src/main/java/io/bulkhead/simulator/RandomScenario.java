@@ -103,8 +103,7 @@ public final class RandomScenario {
             }
             int scale = isFull && scheduler.drawChance(STORM_PROBABILITY) ? STORM_SCALE : 1;
             Network hosts = RandomNetwork.generate(scheduler, options.tierCount(), scale);
-            Network network =
-                    options.profile() == Profile.SUBSTATION ? RandomStations.addStations(scheduler, hosts) : hosts;
+            Network network = options.profile().hasSubstations() ? RandomStations.addStations(scheduler, hosts) : hosts;
             Map<String, String> regionIds = RandomNetwork.drawRegions(scheduler, network, options.tierCount());
             regionIds.forEach((id, regionId) -> scheduler.trace(() -> id + " is in " + regionId));
             network.links().forEach(link -> scheduler.trace(link::toString));

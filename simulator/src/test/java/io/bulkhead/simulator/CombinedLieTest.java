@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Liars combine the allocator's messages to delay a reroute. A failed set-up throws no AssertionError. */
 class CombinedLieTest {
@@ -105,13 +104,11 @@ class CombinedLieTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void lateAnswerAndAWaitForTheGrantShareOneDeadline() {
         assertOneDeadlineWithAWaitForTheGrant(680, false);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void waitForTheGrantALostHoldAndAStallShareOneDeadline() {
         assertOneDeadlineWithAWaitForTheGrant(5, true);
     }
@@ -144,13 +141,11 @@ class CombinedLieTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void lostHoldsAndAStallInARegionShareOneDeadline() {
         assertOneDeadlineForLostHoldsAndAStall(true, false);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void lostHoldsAndMissingHopsInARegionShareOneDeadline() {
         assertOneDeadlineForLostHoldsAndAStall(true, true);
     }
@@ -181,7 +176,6 @@ class CombinedLieTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void twoLiarsThatEndHoldsAtOnceGetOneDeadlineEach() {
         assertOneDeadlineForEachOfTwoLiars(false, 5);
     }

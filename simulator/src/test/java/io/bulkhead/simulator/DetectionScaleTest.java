@@ -3,11 +3,14 @@ package io.bulkhead.simulator;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.DomainSettings;
+import io.bulkhead.controller.Settings;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Conditions;
+import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +67,28 @@ class DetectionScaleTest {
         assertThat(maxReadCount).hasValueBetween(1, LOSSY_ROUTE_COUNT / 4);
     }
 
+    /** A worker that is slower than the sweeps, as with 400,000 routes, must not get a backlog that grows without bound. */
+    @Test
+    void sweepsWaitForAWorkerThatIsBehind() {
+        // A smaller sweep is screened without the worker.
+        int routeCount = 2_010;
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of(), Map.of("x", routeCount), "200 s x");
+        startSlowFlows(fixture, routeCount, 60_000);
+        AtomicInteger sweepCount = new AtomicInteger();
+        fixture.liar.getScript("s").commandFilter = commands -> {
+            sweepCount.addAndGet(commands.getCounterRequest().getIsSweep() ? 1 : 0);
+            return commands;
+        };
+        fixture.scheduler.setMinWorkerDelayNs(10 * Scheduler.SECOND_NS);
+
+        fixture.runForMs(2_500);
+        int earlyCount = sweepCount.getAndSet(0);
+        fixture.runForMs(1_500);
+
+        assertThat(earlyCount).isPositive();
+        assertThat(sweepCount).hasValue(0);
+    }
+
     @Test
     void lossyRoutesOfOneDomainDoNotDelayAnotherCheck() {
         ChainFixture fixture = createLossyRoutes();
@@ -99,7 +124,7 @@ class DetectionScaleTest {
         fixture.dropPackets(true, wire -> false);
         fixture.runForMs(deliveryMs);
 
-        // This witness can never correct its delivery.
+        // This reference route can never correct its delivery.
         fixture.cutLink("x-d5");
         fixture.dropPackets(true, fixture.getWire("x")::equals);
 
@@ -135,6 +160,35 @@ class DetectionScaleTest {
         fixture.runForMs(10_000);
 
         assertThat(fixture.getParentMetric("bulkhead_route_checks_total")).isLessThan(20);
+    }
+
+    @Test
+    void skewedReadsOfBusyRoutesStartFewChecks() {
+        Conditions noisy = new Conditions(
+                60 * MILLISECOND_NS,
+                250 * MILLISECOND_NS,
+                5 * MILLISECOND_NS,
+                3 * MILLISECOND_NS,
+                0,
+                0,
+                Settings.DEFAULTS,
+                DomainSettings.DEFAULTS);
+        ChainFixture fixture = new ChainFixture(
+                noisy,
+                IntStream.range(0, 6)
+                        .mapToObj(index -> "200 s%d x y d%1$d".formatted(index))
+                        .toArray(String[]::new));
+        for (int index = 0; index < 6; index++) {
+            FlowSpec flow = fixture.putFlow(fixture.createFlow("s" + index, "d" + index), 2_000);
+            IntStream.range(0, 3).forEach(unused -> fixture.startTraffic(flow));
+        }
+        fixture.runForMs(10_000);
+        double initialCount = fixture.getParentMetric("bulkhead_route_checks_total");
+
+        fixture.runForMs(60_000);
+
+        assertThat(fixture.getParentMetric("bulkhead_route_checks_total") - initialCount)
+                .isLessThan(150);
     }
 
     @Test

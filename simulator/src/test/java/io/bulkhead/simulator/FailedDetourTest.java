@@ -33,11 +33,20 @@ class FailedDetourTest {
     }
 
     @Test
+    void flowWhoseDetourIsReportedDownAtOncePrecedesLowerPriorities() {
+        installFlows(PLAN_ENTRIES_PER_FLOW, false);
+
+        cutBothLinks(10);
+
+        assertThat(fixture.getRecord(critical).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
+    @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void flowWhoseDetourIsReportedDownLaterPrecedesLowerPriorities() {
         installFlows(PLAN_ENTRIES_PER_FLOW, false);
 
-        cutBothLinks(10);
+        cutBothLinks(100);
 
         assertThat(fixture.getRecord(critical).getState()).isEqualTo(FlowState.INSTALLED);
     }

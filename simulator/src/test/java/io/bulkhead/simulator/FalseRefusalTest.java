@@ -105,8 +105,28 @@ class FalseRefusalTest {
                 .doesNotContain(FlowState.REFUSED);
     }
 
+    /** The installation takes longer than a deadline, as that of most flows does in a storm. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void faultyDomainCausesNoRefusalOfOtherFlowsThatEndInItsRegion(boolean isQuarantined) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, Map.of("b", "middle", "e", "middle", "x", "middle"), "200 a b e", "900 b x e");
+        if (isQuarantined) {
+            fixture.quarantineDomain("x");
+        } else {
+            fixture.cluster.getGroup("x").injectFault(Group.Fault.PAUSE, 60_000 * MS, true);
+        }
+        fixture.runForMs(3_000);
+
+        assertThat(listStatesThroughSlowRegion(fixture)).doesNotContain(FlowState.REFUSED);
+    }
+
     private static Set<FlowState> listStatesThroughSlowRegion(String... chains) {
-        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("b", "middle", "c", "middle"), chains);
+        return listStatesThroughSlowRegion(
+                new ChainFixture(Conditions.FAST, Map.of("b", "middle", "c", "middle"), chains));
+    }
+
+    private static Set<FlowState> listStatesThroughSlowRegion(ChainFixture fixture) {
         fixture.cluster.getGroup("middle").setMessageDelay(200 * MS);
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 100);
         List<FlowState> states = new ArrayList<>();

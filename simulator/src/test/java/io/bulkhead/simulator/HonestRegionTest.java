@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Honest regions that the top group must not blame. */
+/** Honest regions that the top group must not penalize. */
 class HonestRegionTest {
     /** The shortest legs cross {@code domains}, of which x drops packets. Each longer one skips one more of the others. */
     @ParameterizedTest

@@ -58,7 +58,7 @@ class InheritedRouteTest {
     }
 
     @Test
-    void lingeringHopIsNotRemovedFromTheNextRouteWithItsLabel() {
+    void deferredRemovalSparesTheNextRouteWithItsLabel() {
         FlowSpec earlier = createFlow(2, "a", "e").toBuilder().setPriority(7).build();
         fixture.installFlow(earlier);
         int firstFreeLabel = fixture.getRouteLabel(earlier) + 1;

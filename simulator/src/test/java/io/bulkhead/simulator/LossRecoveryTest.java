@@ -10,6 +10,7 @@ import io.bulkhead.simulator.runtime.Conditions;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LossRecoveryTest {
@@ -30,6 +31,43 @@ class LossRecoveryTest {
         fixture.runForMs(300_000);
 
         assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.OK);
+    }
+
+    /** The parent finds the short outages, and the domain's checks of its link find the long ones. */
+    @ParameterizedTest
+    @CsvSource({"c, 1200", "c, 1500", "a, 45000", "c, 45000", "e, 45000"})
+    void slowFlowIsOkWithinTwentySecondsOfTheEndOfAnOutage(String domain, long outageMs) {
+        ChainFixture fixture = new ChainFixture("200 a c e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        fixture.repeatTask(500, () -> fixture.fabric.sendPacket(FlowKey.of(flow), (wires, outcome) -> {}));
+        fixture.runForMs(5_000);
+        fixture.dropPackets(false, wire -> wire.equals(fixture.getWire(domain)));
+        fixture.runForMs(outageMs);
+
+        fixture.dropPackets(false, wire -> false);
+
+        fixture.measureMsUntil(() -> fixture.getRecord(flow).getHealth().getCause() == FlowHealth.Cause.PACKET_LOSS);
+        assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(FlowHealth.Cause.PACKET_LOSS);
+        fixture.runForMs(18_000);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.OK);
+    }
+
+    @Test
+    void flowWhoseOutageTurnsIntoSteadyLossEndsDegraded() {
+        ChainFixture fixture = new ChainFixture("200 a c e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        fixture.repeatTask(100, () -> fixture.fabric.sendPacket(FlowKey.of(flow), (wires, outcome) -> {}));
+        fixture.runForMs(5_000);
+        fixture.dropPackets(false, wire -> wire.equals(fixture.getWire("c-e")));
+        fixture.runForMs(1_200);
+
+        fixture.dropPackets(true, wire -> wire.equals(fixture.getWire("c-e")) && fixture.scheduler.drawChance(0.05));
+        fixture.runForMs(60_000);
+
+        for (int count = 0; count < 60; count++) {
+            fixture.runForMs(1_000);
+            assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(FlowHealth.Cause.PACKET_LOSS);
+        }
     }
 
     @Test

@@ -56,12 +56,12 @@ class LostDecisionsTest {
     })
     void decisionAndItsReversalSurviveLostDisks(String kind, String regions, String groupIds, boolean hasOldDisks) {
         Simulation simulation = startSimulation(regions);
-        for (boolean isBarred : List.of(true, false)) {
+        for (boolean isExcluded : List.of(true, false)) {
             simulation.cluster().getGroups().forEach(Group::saveBackup);
-            setBarred(simulation, kind, isBarred);
+            setExcluded(simulation, kind, isExcluded);
             loseDisks(simulation, groupIds, hasOldDisks);
 
-            assertThat(isNewFlowRoutedThroughB(simulation)).isEqualTo(!isBarred);
+            assertThat(isNewFlowRoutedThroughB(simulation)).isEqualTo(!isExcluded);
         }
     }
 
@@ -70,9 +70,9 @@ class LostDecisionsTest {
     void restoredParentKeepsAndAdoptsLaterDecisions(String kind, String groupIds) {
         Simulation simulation = startSimulation(REGION);
         Group parent = simulation.cluster().getGroup(Network.PARENT_GROUP);
-        setBarred(simulation, kind, false);
+        setExcluded(simulation, kind, false);
         parent.saveBackup();
-        setBarred(simulation, kind, true);
+        setExcluded(simulation, kind, true);
         parent.restoreBackup(SECOND_NS);
         scheduler.runFor(10 * SECOND_NS);
         loseDisks(simulation, groupIds, false);
@@ -85,7 +85,7 @@ class LostDecisionsTest {
     @CsvSource({"switch, b middle", "domain, middle", "quarantine, middle"})
     void decisionOfAnEarlierReleaseSurvivesLostDisks(String kind, String groupIds) {
         Simulation simulation = startSimulation(REGION);
-        setBarred(simulation, kind, true);
+        setExcluded(simulation, kind, true);
         for (Group group : simulation.cluster().getGroups()) {
             group.injectFault(Group.Fault.KILL, (group.getId().equals("b") ? 6 : 1) * SECOND_NS, true);
             group.clearTable(
@@ -136,7 +136,7 @@ class LostDecisionsTest {
     @Test
     void alarmOfAQuarantineSurvivesLostDisks() {
         Simulation simulation = startSimulation(REGION);
-        setBarred(simulation, "quarantine", true);
+        setExcluded(simulation, "quarantine", true);
         List<Alarm> expectedAlarms = listQuarantineAlarms(simulation);
 
         loseDisks(simulation, "middle", false);
@@ -147,16 +147,16 @@ class LostDecisionsTest {
     @Test
     void alarmFollowsTheDecisionsWhileTheRegionIsDown() {
         Simulation simulation = startSimulation(REGION);
-        setBarred(simulation, "quarantine", true);
+        setExcluded(simulation, "quarantine", true);
         List<Alarm> firstAlarms = listQuarantineAlarms(simulation);
         simulation.cluster().getGroup("middle").injectFault(Group.Fault.KILL, 60 * SECOND_NS, true);
         simulation.scheduler().runFor(5 * SECOND_NS);
         assertThat(listQuarantineAlarms(simulation)).isEqualTo(firstAlarms);
 
-        setBarred(simulation, "quarantine", false);
+        setExcluded(simulation, "quarantine", false);
         assertThat(listQuarantineAlarms(simulation)).isEmpty();
 
-        setBarred(simulation, "quarantine", true);
+        setExcluded(simulation, "quarantine", true);
         assertThat(listQuarantineAlarms(simulation))
                 .map(Alarm::getSubject)
                 .containsExactly(firstAlarms.get(0).getSubject());
@@ -166,7 +166,7 @@ class LostDecisionsTest {
     @Test
     void evidenceOfAQuarantineKeepsItsTimeAfterLostDisks() {
         Simulation simulation = startSimulation(REGION);
-        setBarred(simulation, "quarantine", true);
+        setExcluded(simulation, "quarantine", true);
         List<Long> expectedKeys = listQuarantineAlarms(simulation).get(0).getElementKeysList();
 
         loseDisks(simulation, "middle", false);
@@ -180,8 +180,8 @@ class LostDecisionsTest {
     @Test
     void alarmOfARepeatedQuarantineSurvivesLostDisks() {
         Simulation simulation = startSimulation(REGION);
-        setBarred(simulation, "quarantine", true);
-        setBarred(simulation, "quarantine", true);
+        setExcluded(simulation, "quarantine", true);
+        setExcluded(simulation, "quarantine", true);
         List<Alarm> expectedAlarms = listQuarantineAlarms(simulation);
         checkState(expectedAlarms.size() == 1);
 
@@ -210,11 +210,11 @@ class LostDecisionsTest {
                 ParentMode.MODEL);
     }
 
-    private void setBarred(Simulation simulation, String kind, boolean isBarred) {
+    private void setExcluded(Simulation simulation, String kind, boolean isExcluded) {
         if (kind.equals("quarantine")) {
-            sendQuarantine(simulation, isBarred);
+            sendQuarantine(simulation, isExcluded);
         } else {
-            new OperationsClient(simulation).setDrain(kind.equals("switch") ? SWITCH_IN_B : DOMAIN_B, isBarred);
+            new OperationsClient(simulation).setDrain(kind.equals("switch") ? SWITCH_IN_B : DOMAIN_B, isExcluded);
         }
         scheduler.runFor(2 * SECOND_NS);
     }

@@ -83,7 +83,7 @@ class NetworkChangeTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void childIsNotBlamedForElementsThatItsParentLacks(boolean hasRegions) {
+    void childIsNotPenalizedForElementsThatItsParentLacks(boolean hasRegions) {
         fixture = new ContainmentFixture(
                 builder.build(), hasRegions ? Map.of("a", "ra", "b", "rb", "c", "rc", "e", "re") : Map.of());
 
@@ -99,7 +99,7 @@ class NetworkChangeTest {
     }
 
     @Test
-    void childIsNotBlamedForAnEndpointThatHasMoved() {
+    void childIsNotPenalizedForAnEndpointThatHasMoved() {
         startNetwork();
 
         changeParent(parent -> parent.getEndpointsBuilder(SPARE_ENDPOINT).setDomain(1));
@@ -108,7 +108,7 @@ class NetworkChangeTest {
     }
 
     @Test
-    void childIsNotBlamedForPortsThatHaveMovedApart() {
+    void childIsNotPenalizedForPortsThatHaveMovedApart() {
         startNetwork();
 
         changeParent(parent -> {

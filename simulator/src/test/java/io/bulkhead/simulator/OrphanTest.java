@@ -75,6 +75,30 @@ class OrphanTest {
         assertRecovered();
     }
 
+    /** The takeover restarts the sessions of a region, and then of its domain, which takes over a deadline on a slow machine. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 250})
+    void slowTakeoverRefusesNoFlow(int messageDelayMs) {
+        start(true, "200 a b c d");
+        saveBackups();
+        List<FlowSpec> flows = putLaterFlows();
+        loseState(Loss.TOP_GROUP);
+        chain.cluster.getGroups().forEach(group -> group.setMessageDelay(messageDelayMs * ChainFixture.MS / 2));
+
+        flows.forEach(flow -> chain.putFlow(flow.toBuilder(), 0));
+        List<String> refusals = new ArrayList<>();
+        chain.repeatTask(
+                10,
+                () -> flows.stream()
+                        .map(chain::getRecord)
+                        .filter(record -> record != null && record.hasRefusal())
+                        .forEach(record -> refusals.add(record.getRefusal().getDetail())));
+        chain.runForMs(16_000);
+
+        assertThat(refusals.stream().distinct()).isEmpty();
+        assertThat(flows).map(flow -> chain.getRecord(flow).getState()).containsOnly(FlowState.INSTALLED);
+    }
+
     @ParameterizedTest
     @MethodSource("streamLosses")
     void discardRemovesOnlyTheNamedOrphan(boolean hasRegions, Loss loss) {

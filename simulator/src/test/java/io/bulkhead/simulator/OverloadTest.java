@@ -10,12 +10,15 @@ import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stalled switches and a backlogged parent cost time, and neither a path nor a domain's trust. */
@@ -80,6 +83,44 @@ class OverloadTest {
         assertRecovered(fixture, flows);
     }
 
+    /** Every switch stalls again and again, so a packet is seconds late although no domain holds it for that long. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 600, 1_000, 1_500, 2_000, 2_400})
+    void starvedHostOfAllSwitchesMovesNoFlow(int maxStallMs) {
+        ChainFixture fixture = new ChainFixture("200 a b c d f g e", "2000 a y e");
+        FlowSpec flow = fixture.startFlow("a", "e");
+        Random random = new Random(maxStallMs);
+
+        for (int episode = 0; episode < 4; episode++) {
+            fixture.runForMs(12_000);
+            for (int elapsedMs = 0; elapsedMs < 20_000; elapsedMs += 10) {
+                for (SwitchNode node : fixture.fabric.getSwitches()) {
+                    fixture.fabric.stallSwitch(node, random.nextInt(maxStallMs) * MS);
+                }
+                fixture.runForMs(10);
+            }
+        }
+        fixture.runForMs(12_000);
+
+        assertThat(fixture.getParentMetric("bulkhead_lossy_routes_total")).isZero();
+        assertThat(fixture.isRoutedThrough(flow, "c")).isTrue();
+    }
+
+    /** The source sends the first probe late, or the destination reports it late. A switch's round trip grows as much. */
+    @ParameterizedTest
+    @CsvSource({"a, 1100", "a, 1400", "e, 1100", "e, 1400"})
+    void slowEndDomainCostsANewFlowOnlyTime(String domainId, int delayMs) {
+        ChainFixture fixture = new ChainFixture("200 a b c e", "2000 a y e", "200 b f", "200 b g");
+        fixture.cluster.getGroup(domainId).setMessageDelay(delayMs * MS / 2);
+        fixture.runForMs(5_000);
+
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 6 * delayMs);
+
+        assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isZero();
+        assertThat(fixture.isRoutedThrough(flow, "c")).isTrue();
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
     @Test
     void flowOnAStalledDomainShowsDownAndLaterOk() {
         ChainFixture fixture = new ChainFixture(STAR);
@@ -141,7 +182,7 @@ class OverloadTest {
             fixture.runForMs(stallMs + 3_000);
         }
 
-        assertNoChildIsBlamed(fixture, flows, complaints);
+        assertNoChildIsPenalized(fixture, flows, complaints);
     }
 
     @Test
@@ -159,12 +200,12 @@ class OverloadTest {
         }
         fixture.runForMs(5_000);
 
-        assertNoChildIsBlamed(fixture, flows, complaints);
+        assertNoChildIsPenalized(fixture, flows, complaints);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {2_000, 6_000, 9_000})
-    void suddenBacklogOfTheParentRefusesNoFlowAndBlamesNoChild(int backlogMs) {
+    void suddenBacklogOfTheParentRefusesNoFlowAndPenalizesNoChild(int backlogMs) {
         ChainFixture fixture = new ChainFixture(HUBS);
         List<FlowSpec> flows = new ArrayList<>(startFlows(fixture));
         List<String> complaints = recordComplaints(fixture, flows);
@@ -182,10 +223,10 @@ class OverloadTest {
         // The parent has heard nothing of the flows for seconds, and so shows their health as unknown.
         complaints.removeAll(
                 List.of(FlowHealth.Cause.SOURCE_DOMAIN_UNREACHABLE.name(), FlowHealth.Cause.PATH_UNVERIFIED.name()));
-        assertNoChildIsBlamed(fixture, flows, complaints);
+        assertNoChildIsPenalized(fixture, flows, complaints);
     }
 
-    /** The parent's stall is excused once. */
+    /** The parent's stall is exempted once. */
     @Test
     void stallOfTheParentGivesASilentDomainNoMoreTime() {
         ChainFixture fixture = new ChainFixture("200 a b e", "400 a x e", "600 a c e");
@@ -239,7 +280,7 @@ class OverloadTest {
         return complaints;
     }
 
-    private static void assertNoChildIsBlamed(ChainFixture fixture, List<FlowSpec> flows, List<String> complaints) {
+    private static void assertNoChildIsPenalized(ChainFixture fixture, List<FlowSpec> flows, List<String> complaints) {
         assertThat(complaints.stream().distinct()).isEmpty();
         assertThat(fixture.getParentMetric("bulkhead_slow_domains_total")).isZero();
         assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isZero();

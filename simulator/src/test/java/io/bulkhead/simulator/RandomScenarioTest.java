@@ -14,6 +14,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class RandomScenarioTest {
@@ -32,7 +33,9 @@ class RandomScenarioTest {
         "FULL, LIAR, 3, 3",
         "FULL, MODEL, 4, 40",
         "SUBSTATION, MODEL, 2, 60",
-        "SUBSTATION, MODEL, 3, 20"
+        "SUBSTATION, MODEL, 3, 20",
+        "PREEMPTION, MODEL, 2, 40",
+        "PREEMPTION, MODEL, 3, 15"
     })
     void keepsInvariantsOnFixedSeeds(Profile profile, ParentMode mode, int tierCount, int seedCount) throws Exception {
         List<Result> results = new ArrayList<>();
@@ -60,6 +63,14 @@ class RandomScenarioTest {
     @CsvSource({"3, 3746", "3, 40559", "3, 7001949", "3, 7010451", "3, 7011111", "4, 7003077"})
     void keepsDirectionsAlignedOverRegions(int tierCount, long seed) {
         assertThat(RandomScenario.run(seed, new RunOptions(Profile.BASIC, ParentMode.MODEL, tierCount), null)
+                        .failure())
+                .isNull();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void deletedFlowLeavesNoShutEntry() {
+        assertThat(RandomScenario.run(88_100_433, new RunOptions(Profile.FULL, ParentMode.MODEL, 2), null)
                         .failure())
                 .isNull();
     }

@@ -71,6 +71,28 @@ class RefusalReasonTest {
         assertThat(fixture.isForwarding(flow)).isTrue();
     }
 
+    /** The boundary link of the silent switch is unconfirmed. A link that is down beside it stays no path. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void boundaryLinkOfASilentSwitchIsNotDown(boolean hasRegions) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, hasRegions ? Map.of("c", "east", "d", "east") : Map.of(), "200 a c d", "200 c e");
+        fixture.cutLink("c-e");
+        Host silent = fixture.fabric.getDomainSwitches("c").get(1).getHost();
+        silent.closeConnections();
+        fixture.runForMs(5);
+        silent.setIsolated(true);
+        fixture.runForMs(1_000);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "d"), 0);
+        FlowSpec cutOff = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+
+        assertThat(fixture.getRecord(flow).getRefusal().getReason()).isEqualTo(RefusalReason.DOMAIN_UNAVAILABLE);
+        assertThat(fixture.getRecord(cutOff).getRefusal().getReason()).isEqualTo(RefusalReason.NO_PATH);
+        silent.setIsolated(false);
+        fixture.runForMs(6_000);
+        assertThat(fixture.isForwarding(flow)).isTrue();
+    }
+
     @Test
     void newLeaderOfARegionRefusesNoFlowThatNeedsALateDomain() {
         ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("c", "east", "d", "east"), "200 a c d");

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.domain.NeighbourMessage;
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
@@ -218,6 +220,29 @@ class RefusalRetryTest {
 
         assertThat(fixture.isForwarding(refused)).isFalse();
         assertThat(reserves).isNotEmpty().allMatch(Reserve::getDryRun);
+    }
+
+    /** No new path may cross x, so the flow has no new pair even when c has room. */
+    @Test
+    void survivorThroughAQuarantinedDomainGetsAPartnerWhenCapacityIsFreed() {
+        ChainFixture fixture =
+                new ChainFixture("100 a x e", "200 a b e", "300 a c e", "400 a d e", "200 s c t", "200 u d v");
+        FlowSpec wide = fixture.putFlow(fixture.createFlow("s", "t").setBandwidthKbps(10 * BANDWIDTH_KBPS), 300);
+        fixture.putFlow(fixture.createFlow("u", "v").setBandwidthKbps(10 * BANDWIDTH_KBPS), 300);
+        FlowSpec flow = fixture.putFlow(
+                fixture.createFlow("a", "e")
+                        .setSource(NetworkBuilder.getEndpointId("a", 1))
+                        .setDestination(NetworkBuilder.getEndpointId("e", 0))
+                        .addDiversity(Diversity.LINK),
+                300);
+        fixture.quarantineDomain("x");
+        fixture.cutLink("a-b");
+        fixture.runForMs(3_000);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
+
+        fixture.deleteFlow(wide, 1_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
     }
 
     /** Returns a live list of the requests to {@code domain} outside any plan. */

@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shortest path from s to t crosses x, which lies inside an honest region. A longer one needs x's neighbours. */
 class RegionAvoidanceTest {
@@ -124,9 +123,8 @@ class RegionAvoidanceTest {
         assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
     }
 
-    /** The region hands the flow up, and the top group starts without its penalties. */
+    /** Every path inside the region crosses x, by one of several ports. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowLeavesABlackholeInItsOwnRegionWithinTwoSeconds() {
         assertDeliveryWithin(
                 2_000,
@@ -134,6 +132,13 @@ class RegionAvoidanceTest {
                         Behavior.SELECTIVE_BLACKHOLE,
                         "b c/d s t x",
                         "900 s c b d t; 20 d x t; 508 s x; 156 b x; 386 b x"));
+    }
+
+    /** The first loss is between x and c, and no path avoids both x and the region of c. */
+    @Test
+    void flowLeavesAFlappingDomainOfItsOwnRegionWithinTwoSeconds() {
+        assertDeliveryWithin(
+                2_000, createFixture(Behavior.SESSION_FLAP, "a d s t x/b c", "900 s b d t; 20 s a x c d; 717 x d"));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,13 +11,14 @@ import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Domains p and q form a region, through which one flow fits. */
 class RegionGrantOrderTest {
     /**
-     * Both urgent flows try b, which has room for one and answers late. The other then finds the region's bottleneck held
+     * Domains p and q form a region, through which one flow fits. Both urgent flows try b, which has room for one and answers late. The other then finds the region's bottleneck held
      * by a less urgent flow.
      */
     @ParameterizedTest
@@ -36,23 +38,50 @@ class RegionGrantOrderTest {
                 fixture.putFlow(fixture.createFlow("a", "z").setPriority(7), 0),
                 fixture.putFlow(fixture.createFlow("a", "z").setPriority(7), 0),
                 fixture.putFlow(fixture.createFlow("a", "z").addExcludeDomains("b"), 1_000));
-        Script late = fixture.liar.getScript("b");
+        delayAnswers(fixture, "b");
+
+        fixture.cutLink("a-z");
+        fixture.runForMs(3_000);
+
+        assertThat(flows).map(fixture::isForwarding).containsExactly(true, true, false);
+    }
+
+    /** The top group hears of the urgent flow only once its region has found d full, and has granted the detour by then. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowThatLeavesItsRegionPrecedesALessUrgentOneOfTheTopGroup() {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                Map.of("a", "west", "b", "west", "d", "west"),
+                "0/50 d",
+                "100 a b e",
+                "200 a d b",
+                "900/100 a c b");
+        List<FlowSpec> flows = List.of(
+                fixture.putFlow(fixture.createFlow("a", "b").setPriority(7), 0),
+                fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("d"), 3_000));
+        delayAnswers(fixture, "d");
+
+        fixture.cutLink("a-b");
+        fixture.runForMs(3_000);
+
+        checkState(flows.stream().filter(fixture::isForwarding).count() == 1);
+        assertThat(flows).map(fixture::isForwarding).containsExactly(true, false);
+    }
+
+    private static void delayAnswers(ChainFixture fixture, String domainId) {
+        Script late = fixture.liar.getScript(domainId);
         late.reportFilter = report -> {
             fixture.scheduler.schedule(
                     100 * MS, () -> late.sendReport(Report.newBuilder().addAllReplies(report.getRepliesList())));
             return report.toBuilder().clearReplies().build();
         };
-        // Without b's cuts, the top group cannot know that only one flow fits there.
+        // Without the domain's cuts, its parent cannot know which flows fit there.
         Report.Builder openCuts = Report.newBuilder();
         for (int index = 0; index < 64; index++) {
             openCuts.addCutsBuilder().setIndex(index).setGroups(ByteString.EMPTY);
         }
         late.sendReport(openCuts);
         fixture.runForMs(50);
-
-        fixture.cutLink("a-z");
-        fixture.runForMs(3_000);
-
-        assertThat(flows).map(fixture::isForwarding).containsExactly(true, true, false);
     }
 }

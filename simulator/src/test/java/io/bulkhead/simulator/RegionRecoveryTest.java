@@ -54,6 +54,24 @@ class RegionRecoveryTest {
         assertThat(versions).doesNotHaveDuplicates();
     }
 
+    /** The confirmation completes the delete before a further survey, so only the end of the drain frees the route's hop. */
+    @Test
+    void lateConfirmationOfARemovalRetainsNoHop() {
+        ChainFixture chain = new ChainFixture(Conditions.FAST, Map.of("a", "west", "b", "west"), "200 a b c");
+        Group region = chain.cluster.getGroup("west");
+        FlowSpec deleted = chain.putFlow(chain.createFlow("a", "b"), 500);
+        long key = chain.getRecord(deleted).getKey();
+        region.saveBackup();
+        chain.deleteFlow(deleted, 500);
+        chain.liar.getScript("a").reportFilter =
+                report -> report.toBuilder().addRemovedFlows(key).build();
+
+        region.loseDisks(true, 100 * MILLISECOND_NS);
+        chain.runForMs(10_000);
+
+        assertThat(region.collectMetrics()).containsEntry("bulkhead_boundary_reserved_kbps", 0.0);
+    }
+
     @Test
     void counterOfALostRoundIsNotRelayed() {
         AtomicLong lostRound = new AtomicLong();

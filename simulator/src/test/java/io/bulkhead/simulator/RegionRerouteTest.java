@@ -4,16 +4,21 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.bulkhead.adversary.Behavior;
 import io.bulkhead.adversary.Lie;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.ScriptedLiar.Script;
+import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Reroutes around a faulty region, or a faulty domain in a region. A failed set-up throws no AssertionError. */
@@ -60,6 +65,44 @@ class RegionRerouteTest {
         fixture.runForMs(cutOffsetMs);
         fixture.cutLink("a-b");
         return fixture.measureMsUntil(() -> fixture.isRoutedThrough(flow, "c"));
+    }
+
+    /** The path through c is the longer one only with its two links, and an escalation would wait for the top group. */
+    @Test
+    void regionEscalatesNoFlowWhosePathOutsideIsLonger() {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, Map.of("a", "west", "b", "west", "d", "west"), "100 a b", "200 a d b", "900 a c b");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "b"), 3_000);
+        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.PAUSE, 60_000 * MS, true);
+
+        fixture.cutLink("a-b");
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(flow))).isLessThan(250);
+    }
+
+    /** The domains of one cut report one after another. The top group's searches waste rounds until it has the last costs. */
+    @Test
+    void regionAdvertisesEachChangeOfALargeCutAtOnce() {
+        List<String> transitIds =
+                IntStream.range(0, 12).mapToObj(index -> "m" + index).toList();
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                Maps.toMap(Iterables.concat(transitIds, List.of("a", "b")), id -> "west"),
+                transitIds.stream().map(id -> "200 a " + id + " b").toArray(String[]::new));
+        AtomicInteger advertisementCount = new AtomicInteger();
+        fixture.liar.getScript("west").reportFilter = report -> {
+            advertisementCount.addAndGet(report.hasCosts() ? 1 : 0);
+            return report;
+        };
+        fixture.runForMs(5_000);
+        advertisementCount.set(0);
+
+        for (String id : transitIds) {
+            fixture.cutLink("a-" + id);
+            fixture.runForMs(10);
+        }
+
+        assertThat(advertisementCount).hasValueGreaterThanOrEqualTo(transitIds.size() - 1);
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.OperationCommand;
 import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.cluster.ParentMode;
@@ -60,6 +61,53 @@ class RepairInServiceTest {
         assertInstalledOn(tight, interiorLinks, 1);
         assertInstalledOn(loose, interiorLinks, 0);
         assertThat(getRecord(loose).getPaths(0).getLatencyUs()).isGreaterThan(BOUND_US);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, none", "e, none", "a, both", "e, both", "e, source"})
+    void lowerLatencyShowsWithoutAMove(String destination, String region) {
+        start(region);
+        FlowSpec flow = installFlow(createFlow(1, destination));
+        PathRecord before = getRecord(flow).getPaths(0);
+
+        changeDomain(domain -> domain.getLinksBuilder(0).setLatencyUs(60));
+
+        assertThat(getRecord(flow).getPaths(0).getVersion()).isEqualTo(before.getVersion());
+        assertThat(getRecord(flow).getPaths(0).getLatencyUs()).isEqualTo(before.getLatencyUs() - 40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "both", "source"})
+    void absentDomainLowersNoLatency(String region) {
+        start(region);
+        FlowSpec flow = installFlow(createFlow(1, "e"));
+        PathRecord before = getRecord(flow).getPaths(0);
+
+        simulation.cluster().getGroup("a").injectFault(Group.Fault.KILL, 20_000 * MILLISECOND_NS, true);
+        restartGroup("e");
+
+        assertThat(getRecord(flow).getPaths(0)).isEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removedSrlgShowsWithoutAMove(boolean staysOnAnotherLink) {
+        start("none");
+        FlowSpec flow = installFlow(createFlow(1, "e"));
+        PathRecord before = getRecord(flow).getPaths(0);
+        addSharedSrlg();
+        assertThat(getRecord(flow).getPaths(0).getSharedSrlgsList()).containsExactly(0);
+
+        simulation.cluster().changeParentInventory(PARENT_GROUP, parent -> {
+            if (staysOnAnotherLink) {
+                parent.addSharedSrlgs(SharedSrlg.newBuilder().setId("duct"))
+                        .getBoundaryLinksBuilder(1)
+                        .addSharedSrlgs(0);
+            }
+        });
+        restartGroup(PARENT_GROUP);
+
+        assertThat(getRecord(flow).getPaths(0)).isEqualTo(before);
     }
 
     @ParameterizedTest

@@ -12,9 +12,9 @@ import io.bulkhead.simulator.runtime.Conditions;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A boundary link's delay is small compared with the variation of its samples. The flow's bound is 50 ms. */
 class SmallLatencyExcessTest {
@@ -25,7 +25,7 @@ class SmallLatencyExcessTest {
     void varyingDelayThatAlwaysExceedsTheBoundIsFound() {
         varyDelay(54, 64);
         fixture.runForMs(45_000);
-        assertUnverified(50, 64);
+        assertUnverified(54, 64);
     }
 
     /** As that of a queue, or of a busy machine. */
@@ -66,7 +66,7 @@ class SmallLatencyExcessTest {
         fixture.fabric.getSwitches().forEach(node -> node.getHost().setMessageDelay(20 * MS));
         fixture.fabric.setExtraLatency(fixture.getWire("a-b"), 80 * MS);
         fixture.runForMs(60_000);
-        assertUnverified(51, 81);
+        assertUnverified(75, 81);
     }
 
     /** No sample proves more than the claimed latency, and only the round trips show the excess. */
@@ -84,9 +84,20 @@ class SmallLatencyExcessTest {
         assertThat(slow.getRecord(tight).getHealth().getCause()).isEqualTo(Cause.LATENCY_UNVERIFIED);
     }
 
-    /** The estimate is lowered by the longest time for which a report can wait, however long it has waited. */
+    /** Each tier paces its reports, which is no latency of the route. */
+    @ParameterizedTest
+    @CsvSource({"MODEL,false", "MODEL,true", "REPLICAS,false", "REPLICAS,true"})
+    void healthyRouteWithATightBoundStaysOk(ParentMode mode, boolean hasRegions) {
+        ChainFixture chain = new ChainFixture(
+                Conditions.FAST, hasRegions ? Map.of("a", "west", "b", "east") : Map.of(), Map.of(), mode, "200 a b");
+        FlowSpec tight = chain.putFlow(chain.createFlow("a", "b").setMaxLatencyUs(1_000), 2_000);
+        for (int count = 0; count < 90; count++) {
+            chain.runForMs(1_000);
+            assertThat(chain.getRecord(tight).hasHealth()).isFalse();
+        }
+    }
+
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void routeOfTwiceATightBoundIsNotShownAsOk() {
         ChainFixture slow = new ChainFixture("200 a b");
         FlowSpec tight = slow.putFlow(slow.createFlow("a", "b").setMaxLatencyUs(10_000), 2_000);

@@ -8,7 +8,11 @@ import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Switch;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.Walk;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -45,6 +49,36 @@ class StandbyRankTest {
 
         assertThat(fixture.getRecord(disconnected).getState()).isEqualTo(FlowState.INSTALLED);
         assertThat(fixture.getRecord(degraded).getPathsList()).hasSize(1);
+    }
+
+    /** The degraded flow's detour crosses x, which does not answer, so that flow stays unresolved for a deadline. */
+    @Test
+    void firstPathDoesNotWaitForAStandbyOfHigherPriority() {
+        NetworkBuilder builder = new NetworkBuilder();
+        Switch source = builder.addDomain("a", 1).get(0);
+        Switch transit = builder.addDomain("x", 1).get(0);
+        Switch first = builder.addDomain("y", 1).get(0);
+        Switch second = builder.addDomain("z", 1).get(0);
+        List<String> ductLinks = List.of(
+                builder.addLink(source, first, 100, WIDE_KBPS, List.of("duct")),
+                builder.addLink(source, second, 100, WIDE_KBPS, List.of("duct")),
+                builder.addLink(source, second, 110, WIDE_KBPS, List.of("duct")));
+        builder.addLink(source, first, 110, WIDE_KBPS, List.of());
+        builder.addLink(source, transit, 500, WIDE_KBPS, List.of());
+        builder.addLink(transit, first, 500, WIDE_KBPS, List.of());
+        builder.addLink(source, second, 500, FLOW_KBPS, List.of());
+        builder.addLink(source, second, 600, FLOW_KBPS, List.of());
+        fixture = new ContainmentFixture(builder.build().withPlanBudget(0));
+        disconnected = createFlow(1, getEndpointId("z", 0), 3, Diversity.LINK);
+        fixture.installFlow(disconnected);
+        fixture.installFlow(createFlow(2, getEndpointId("y", 0), 6, Diversity.LINK));
+
+        fixture.simulation.cluster().getGroup("x").injectFault(Group.Fault.PAUSE, 2_000 * ChainFixture.MS, true);
+        ductLinks.forEach(link -> fixture.simulation.fabric().setLinkCut(link, true, 0));
+        fixture.runForMs(300);
+
+        Walk active = fixture.simulation.fabric().walkTables(FlowKey.of(disconnected), false);
+        assertThat(active).isNotNull().matches(fixture.simulation.fabric()::isWorking);
     }
 
     private void cutDuct(Bottleneck bottleneck, int degradedPriority) {

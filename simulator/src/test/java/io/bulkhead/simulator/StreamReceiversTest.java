@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,6 +113,42 @@ class StreamReceiversTest {
         assertOnlyMissing(BEHIND_C, countCopiesDuring(1_000));
         assertThat(getRecord(BEHIND_C).getState()).isEqualTo(FlowState.REFUSED);
         assertHealthy(NEIGHBOUR, LOCAL, BEHIND_B);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void receiverThatIsRefusedAHigherRateThrottlesNoOther(boolean hasRegions) {
+        createFixture(hasRegions, "200/600 a b e", "200/300 a c f");
+        startStream(createStream(RECEIVERS).setBandwidthKbps(200));
+        for (int bandwidthKbps : List.of(400, 2_000)) {
+            stream = stream.toBuilder().setBandwidthKbps(bandwidthKbps).build();
+            fixture.cluster.getOperator().putFlow(stream);
+            assertThat(countCopiesDuring(3_000).values()).containsOnly(Set.of(1));
+        }
+        List<Long> versions = listVersions(RECEIVERS);
+        fixture.cluster.getGroup("a").loseDisks(false, 500 * MS);
+        assertThat(countCopiesDuring(15_000).values()).containsOnly(Set.of(1));
+        assertThat(listVersions(RECEIVERS)).isEqualTo(versions);
+        assertHealthy(NEIGHBOUR, LOCAL);
+
+        // 1,000 more packets a second exceed both earlier rates.
+        Map<String, Integer> bitCounts = new HashMap<>();
+        fixture.fabric.setFrameFilter((wire, frame) -> {
+            bitCounts.merge(wire.from().getDomain() + wire.to().getDomain(), 8 * frame.getLength(), Integer::sum);
+            return true;
+        });
+        AtomicInteger lostCount = new AtomicInteger();
+        fixture.repeatTask(
+                1,
+                () -> fixture.fabric.sendPacket(
+                        FlowKey.of(getFlow(NEIGHBOUR)),
+                        (wires, outcome) -> lostCount.addAndGet(outcome.equals(Packet.DELIVERED) ? 0 : 1)));
+        fixture.runForMs(10_000);
+
+        assertThat(lostCount).hasValue(0);
+        assertThat(bitCounts.get("ab") / 10_000).isBetween(380, 500);
+        assertThat(bitCounts.get("ac") / 10_000).isBetween(190, 250);
+        assertHealthy(NEIGHBOUR, LOCAL);
     }
 
     @Test

@@ -28,6 +28,17 @@ class UnconfirmedChangeTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void newLeaderKeepsTheOldPathIfTheNewOneIsCut(long seed) {
+        checkOldPathStays(seed, 350);
+    }
+
+    /** In about one of 200 schedules, the last switch's reply follows the loss of signal with no step between them. */
+    @ParameterizedTest
+    @ValueSource(longs = {9, 111})
+    void newLeaderKeepsTheOldPathIfNoStepPrecedesItsFirstWrite(long seed) {
+        checkOldPathStays(seed, 3 * seed);
+    }
+
+    private static void checkOldPathStays(long seed, long requestDelayMs) {
         NetworkBuilder builder = new NetworkBuilder();
         List<Switch> switches = builder.addDomain("a", 2);
         builder.addLink(switches.get(0), builder.addDomain("e", 1).get(0), 100, 8_000, List.of());
@@ -44,7 +55,7 @@ class UnconfirmedChangeTest {
 
         simulation.cluster().getGroup("a").isolateLeaderFrom(Group.Peers.SWITCHES, 4 * SECOND_NS);
         simulation.fabric().setLinkCut(wideLinkId, true, MILLISECOND_NS);
-        scheduler.runFor(350 * MILLISECOND_NS);
+        scheduler.runFor(requestDelayMs * MILLISECOND_NS);
         simulation
                 .getOperator()
                 .putFlow(flow.toBuilder().setBandwidthKbps(4_000).build());

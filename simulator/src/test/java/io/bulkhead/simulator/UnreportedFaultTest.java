@@ -20,7 +20,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the parent shows while a fault's only witness has not reported it. */
 class UnreportedFaultTest {
@@ -77,7 +76,6 @@ class UnreportedFaultTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void firstFlowToASilentSwitchIsNotRefusedWithNoPath() {
         ChainFixture fixture = new ChainFixture("200 a c d");
         Host silent = fixture.fabric.getDomainSwitches("d").get(1).getHost();

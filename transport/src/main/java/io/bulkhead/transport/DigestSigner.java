@@ -6,6 +6,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Provider;
+import java.security.Security;
 import java.security.Signature;
 import org.conscrypt.Conscrypt;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 public final class DigestSigner {
     static final String ALGORITHM = "NONEwithECDSA";
     static final Provider PROVIDER = Conscrypt.newProvider();
+
+    static {
+        // A validator of certificates finds its provider by name. The last position keeps every default.
+        Security.addProvider(PROVIDER);
+    }
 
     /** A key and its DER certificate, which a rotation replaces together. */
     public record SigningKey(ByteString certificate, PrivateKey key) {

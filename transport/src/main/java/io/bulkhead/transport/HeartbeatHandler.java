@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends empty frames, and fails the channel when the peer has been silent for several intervals.
  *
- * <p>Unlike Netty's IdleStateHandler it counts ticks, not elapsed time, so a pause of this process is not blamed on the
+ * <p>Unlike Netty's IdleStateHandler it counts ticks, not elapsed time, so a pause of this process is not attributed to the
  * peer. A late tick counts for less, because a peer on an overloaded machine is probably late too.
  */
 final class HeartbeatHandler extends ChannelInboundHandlerAdapter {

@@ -72,6 +72,7 @@ record KeyMaterial(
             PKIXParameters parameters = new PKIXParameters(Set.of(new TrustAnchor(authority, null)));
             // The JDK's own check rejects every peer once the list is old, and this list changes only on a revocation.
             parameters.setRevocationEnabled(false);
+            parameters.setSigProvider(DigestSigner.PROVIDER.getName());
             CertPathValidator.getInstance("PKIX")
                     .validate(CertificateFactory.getInstance("X.509").generateCertPath(selectPath(chain)), parameters);
             return Identity.fromSubject(peer.getSubjectX500Principal());

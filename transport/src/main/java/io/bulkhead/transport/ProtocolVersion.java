@@ -2,11 +2,15 @@ package io.bulkhead.transport;
 
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.AttributeKey;
 
 /** The version of the messages between processes, which each TLS handshake negotiates with ALPN. */
 final class ProtocolVersion {
     /** Raise it with each release that changes a message: a peer would silently ignore the fields that it does not know. */
     static final String NAME = "bulkhead/0.5";
+
+    /** Is set on a channel that was closed because its peer has another version. */
+    static final AttributeKey<Boolean> MISMATCH = AttributeKey.valueOf("protocol-mismatch");
 
     private ProtocolVersion() {}
 

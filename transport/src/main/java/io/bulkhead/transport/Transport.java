@@ -25,12 +25,14 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** The I/O threads of a process, and the message servers and clients that run on them. */
 public final class Transport implements AutoCloseable {
     private static final long RENEWAL_CHECK_INTERVAL_MS = 500;
 
     private final Credentials credentials;
+    private final UnaryOperator<Address> peerAddresses;
     private final EventLoopGroup group;
     private final ChannelGroup messageChannels;
     /** Does the servers' public-key operations, so that a flood of handshakes delays no open connection. */
@@ -38,10 +40,13 @@ public final class Transport implements AutoCloseable {
             Executors.newFixedThreadPool(2, new DefaultThreadFactory("handshake", true));
 
     public Transport(Credentials credentials, int ioThreadCount) {
-        this(credentials, ioThreadCount, "io");
+        this(credentials, ioThreadCount, "io", UnaryOperator.identity());
     }
 
-    public Transport(Credentials credentials, int ioThreadCount, String threadName) {
+    /** {@code peerAddresses} maps the address that {@link #connect} was given to the peer's present one, at each attempt. */
+    public Transport(
+            Credentials credentials, int ioThreadCount, String threadName, UnaryOperator<Address> peerAddresses) {
+        this.peerAddresses = peerAddresses;
         this.credentials = credentials;
         this.group = new MultiThreadIoEventLoopGroup(
                 ioThreadCount, new DefaultThreadFactory(threadName, true), Sockets.PLATFORM.ioHandlerFactory());
@@ -74,7 +79,7 @@ public final class Transport implements AutoCloseable {
         return new MessageClient(
                 group.next(),
                 channel -> addChannel(channel, opened -> context.newHandler(opened.alloc())),
-                address,
+                () -> peerAddresses.apply(address),
                 protocol);
     }
 

@@ -12,7 +12,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,6 +69,26 @@ final class CredentialsTest {
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
         }
         assertThat(network.server.peers).isEmpty();
+    }
+
+    @Test
+    void clientWaitsBeforeItDialsAnotherReleaseAgain() throws IOException {
+        SSLContext context = network.issueCredentials(new Identity(Role.CONTROLLER, "old", "old-1"))
+                .createJdkContext(peer -> true);
+        try (ServerSocket server =
+                context.getServerSocketFactory().createServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            server.setSoTimeout(60_000);
+            network.serverPort = server.getLocalPort();
+            network.connect(network.createTransport(network.issueCredentials(CHILD)), "old");
+            long startNs = System.nanoTime();
+            try (Socket first = server.accept()) {
+                assertThat(first.getInputStream().read()).isEqualTo(-1);
+            }
+
+            server.accept().close();
+
+            assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isGreaterThan(Duration.ofSeconds(3));
+        }
     }
 
     @Test

@@ -24,6 +24,9 @@ public final class AuditCommand extends ApiCommand {
     @Option(names = "--subject", paramLabel = "ID", description = "The ID of a flow, domain, alarm or token.")
     private @Nullable String subject;
 
+    @Option(names = "--since", paramLabel = "TIME", description = "A date in UTC, or an RFC 3339 time.")
+    private @Nullable String since;
+
     @Option(names = "--limit", paramLabel = "N", description = "At most 10000 (default: ${DEFAULT-VALUE}).")
     private int limit = 50;
 
@@ -39,7 +42,7 @@ public final class AuditCommand extends ApiCommand {
     @Override
     protected int execute(BulkheadClient client) throws IOException {
         if (archiveFile != null) {
-            if (actor != null || action != null || subject != null || cursor != null) {
+            if (actor != null || action != null || subject != null || cursor != null || since != null) {
                 throw new IllegalArgumentException(
                         "--archive takes no filter, since it records all entries as archived");
             }
@@ -53,6 +56,7 @@ public final class AuditCommand extends ApiCommand {
         addParameter(parameters, "actor", actor);
         addParameter(parameters, "action", action);
         addParameter(parameters, "subject", subject);
+        addParameter(parameters, "since", since);
         addParameter(parameters, "cursor", cursor);
         JsonNode page = client.getJson("/v1/audit", parameters);
         printTable(

@@ -3,9 +3,9 @@ package io.bulkhead.cli.api;
 import java.time.Duration;
 
 /** The exit codes that report the outcome of a request. */
-final class ExitCodes {
+public final class ExitCodes {
     static final int REFUSED_EXIT_CODE = 3;
-    static final int PENDING_EXIT_CODE = 4;
+    public static final int PENDING_EXIT_CODE = 4;
 
     private ExitCodes() {}
 

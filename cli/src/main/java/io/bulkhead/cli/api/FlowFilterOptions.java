@@ -27,8 +27,26 @@ final class FlowFilterOptions {
     @Option(names = "--link", paramLabel = "LINK", description = "Flows with a path over this boundary link.")
     private @Nullable String link;
 
-    @Option(names = "--search", paramLabel = "TEXT", description = "Part of the ID, source or destination.")
+    @Option(
+            names = "--search",
+            paramLabel = "TEXT",
+            description = "Part of the ID, description, source or destination.")
     private @Nullable String search;
+
+    @Option(names = "--priority", paramLabel = "0..7", description = "Flows of this priority.")
+    private @Nullable String priority;
+
+    @Option(
+            names = "--srlg",
+            paramLabel = "SRLG",
+            description = "Flows between domains with a path in this shared SRLG.")
+    private @Nullable String srlg;
+
+    @Option(
+            names = "--lost-paths",
+            description =
+                    "Flows that lost a path in the last 15 minutes. --link, --srlg and --domain then apply to that path.")
+    private boolean selectsLostPaths;
 
     FlowQuery createQuery() {
         return FlowQuery.ALL
@@ -39,6 +57,9 @@ final class FlowFilterOptions {
                 .withFilter("destination", destination)
                 .withFilter("domain", domain)
                 .withFilter("link", link)
+                .withFilter("priority", priority)
+                .withFilter("srlg", srlg)
+                .withFilter("paths", selectsLostPaths ? "lost" : null)
                 .withFilter("search", search);
     }
 }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.client.ApiJson;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Flow;
-import io.bulkhead.model.FlowSpecs;
 import java.io.IOException;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -19,7 +18,7 @@ final class FlowHistoryCommand extends ApiCommand {
     @Override
     protected int execute(BulkheadClient client) throws IOException {
         printTable(
-                client.getJson("/v1/flows/" + FlowSpecs.validateId("id", id) + "/history", Map.of()),
+                client.getJson(BulkheadClient.getReceiverPath(id) + "/history", Map.of()),
                 "entries",
                 new Table<JsonNode>()
                         .addColumn("TIME", Table.selectTime("changed_at_ms"))

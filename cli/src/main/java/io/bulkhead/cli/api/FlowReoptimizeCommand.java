@@ -13,7 +13,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "reoptimize",
-        description = "Move flows to shorter paths without loss. Exits with 4 if some are left after the wait.")
+        description =
+                "Move flows to shorter paths without loss, or back from detours that keep others refused. Exits with 4 if some are left after the wait.")
 final class FlowReoptimizeCommand extends ApiCommand {
     private static final String PATH = "/v1/reoptimization";
     private static final int UNFINISHED_EXIT_CODE = 4;
@@ -41,6 +42,10 @@ final class FlowReoptimizeCommand extends ApiCommand {
         JsonNode progress =
                 waitForEnd(client, client.sendJson("POST", PATH, isAll ? Map.of("all", true) : Map.of("flows", ids)));
         printResult(progress, () -> printLine(formatProgress(progress)));
+        if (progress.path("blocked_count").asInt() > 0) {
+            printMessage("Flows that were installed and are still refused: " + progress.path("blocked_count")
+                    + ". See 'bulkhead flow list --state refused'.");
+        }
         return progress.path("remaining_count").asInt() == 0 ? 0 : UNFINISHED_EXIT_CODE;
     }
 

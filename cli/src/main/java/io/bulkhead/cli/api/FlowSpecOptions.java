@@ -70,10 +70,18 @@ final class FlowSpecOptions {
     private boolean isPinned;
 
     @Option(
+            names = "--preemptible",
+            description = "Give the flow's capacity to one of higher priority that has no other path.")
+    private boolean isPreemptible;
+
+    @Option(
             names = "--protection",
             paramLabel = "restoration|one_plus_one",
             description = "With one_plus_one, two disjoint paths carry every packet, and both copies are delivered.")
     private String protection = "restoration";
+
+    @Option(names = "--description", paramLabel = "TEXT", description = "Up to 200 characters, for operators.")
+    private String description = "";
 
     FlowSpec createSpec() {
         FlowSpec.Builder spec = FlowSpec.newBuilder()
@@ -87,6 +95,8 @@ final class FlowSpecOptions {
                 .setBidirectional(isBidirectional)
                 .setDiversityGroup(diversityGroup)
                 .setPinned(isPinned)
+                .setPreemptible(isPreemptible)
+                .setDescription(description)
                 .setProtection(EnumNames.parseName(Protection.class, "protection", protection))
                 .addAllExcludeDomains(excludedDomains);
         diversity.forEach(kind -> spec.addDiversity(EnumNames.parseName(Diversity.class, "diversity", kind)));

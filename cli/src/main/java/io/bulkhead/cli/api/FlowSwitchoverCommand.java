@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.client.ApiJson;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Flow;
-import io.bulkhead.model.FlowSpecs;
 import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,7 @@ final class FlowSwitchoverCommand extends ApiCommand {
     protected int execute(BulkheadClient client) throws IOException {
         JsonNode flow = client.sendJson(
                 "POST",
-                "/v1/flows/" + FlowSpecs.validateId("id", id) + "/switchover",
+                BulkheadClient.getReceiverPath(id) + "/switchover",
                 receiver == null ? Map.of() : Map.of("destination", receiver),
                 null);
         printResult(

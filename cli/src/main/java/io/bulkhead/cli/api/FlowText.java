@@ -23,6 +23,7 @@ final class FlowText {
         FlowSpec spec = flow.spec();
         List<String> lines = new ArrayList<>();
         addLine(lines, "id", flow.id());
+        addLine(lines, "description", spec.getDescription());
         addLine(lines, "revision", flow.revision() + ", last change " + Instant.ofEpochMilli(flow.changedAtMs()));
         addLine(
                 lines,
@@ -59,6 +60,7 @@ final class FlowText {
         addLine(lines, "protection", FlowSpecs.isDuplicated(spec) ? EnumNames.formatName(spec.getProtection()) : "");
         addLine(lines, "group", spec.getDiversityGroup());
         addLine(lines, "pinned", spec.getPinned() ? "yes" : "");
+        addLine(lines, "preemptible", spec.getPreemptible() ? "yes" : "");
         addLine(lines, "excludes", String.join(", ", spec.getExcludeDomainsList()));
         for (Flow.Path path : flow.paths()) {
             addLine(lines, path.role(), formatPathWithLinks(path));

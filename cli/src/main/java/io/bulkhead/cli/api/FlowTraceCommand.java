@@ -2,7 +2,6 @@ package io.bulkhead.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.client.BulkheadClient;
-import io.bulkhead.model.FlowSpecs;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,7 @@ final class FlowTraceCommand extends ApiCommand {
 
     @Override
     protected int execute(BulkheadClient client) throws IOException {
-        JsonNode trace = client.getJson("/v1/flows/" + FlowSpecs.validateId("id", id) + "/trace", Map.of());
+        JsonNode trace = client.getJson(BulkheadClient.getReceiverPath(id) + "/trace", Map.of());
         JsonNode paths = trace.path("paths");
         printResult(trace, () -> {
             paths.forEach(this::printPath);

@@ -5,6 +5,7 @@ import io.bulkhead.deployment.DomainBoundary;
 import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.deployment.JsonFiles;
+import io.bulkhead.deployment.SiteLayout;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.Network;
@@ -86,6 +87,13 @@ public final class InitCommand implements Callable<Integer> {
                 .readListenAddresses()
                 .forEach((name, addresses) ->
                         output.printf("%-32s %s%n", name, addresses.get(0).host()));
+        SiteLayout layout = SiteLayout.read(deployment);
+        if (layout.hasNamedSites()) {
+            SiteCommand.printLosses(layout, output);
+        } else if (layout.listSites().size() > 1) {
+            output.println(
+                    "No host names its site, so the replicas of a group may share one. Add site=NAME to each line of the host list.");
+        }
         output.println("Wrote " + directory + ". Copy each process's directory to its host.");
         externalDomains.forEach(domain ->
                 output.println("Send " + deployment.getBoundaryFile(domain) + " to the operator of " + domain + "."));

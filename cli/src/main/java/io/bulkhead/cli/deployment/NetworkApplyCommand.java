@@ -67,7 +67,7 @@ final class NetworkApplyCommand implements Callable<Integer> {
             update.getNewDomainIds().forEach(domain -> output.println(domain + ": write its directories"));
             List<ControllerConfig> configs = addressUpdate == null ? List.of() : addressUpdate.planConfigs();
             configs.forEach(config -> output.println(
-                    config.name() + ": set parents in config.json to " + config.parents() + ", which needs a restart"));
+                    config.name() + ": set parents in config.json to " + config.parents() + "; copy it to its host"));
             update.getUncheckedDomainIds()
                     .forEach(domain -> output.println(
                             "Warning: " + domain + " did not answer, so its network and its drains were not checked."));

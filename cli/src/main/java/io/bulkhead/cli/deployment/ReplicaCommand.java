@@ -3,11 +3,15 @@ package io.bulkhead.cli.deployment;
 import io.bulkhead.deployment.Certificates;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.Deployment;
+import io.bulkhead.deployment.GroupDiskQuery;
 import io.bulkhead.deployment.ProcessDirectory;
-import io.bulkhead.deployment.ReplicaReplacement;
+import io.bulkhead.deployment.ProcessNames;
+import io.bulkhead.deployment.ProcessReplacement;
+import io.bulkhead.deployment.SiteLayout;
 import io.bulkhead.replication.RecoveryMarkers;
 import io.bulkhead.replication.RecoveryMarkers.Permission;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,9 +22,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "replica", description = "Replaces a lost replica, or forces the recovery of its group.")
+@Command(name = "replica", description = "Replaces or moves a replica or a gateway, or forces the recovery of a group.")
 public final class ReplicaCommand {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration INSTALLATION_TIMEOUT = Duration.ofMinutes(10);
     private static final long POLL_INTERVAL_MS = 50;
 
     @Spec
@@ -28,8 +33,8 @@ public final class ReplicaCommand {
 
     @Command(
             name = "replace",
-            description = "Revokes a lost replica's key, and prepares its directory for another machine.")
-    void replaceReplica(
+            description = "Revokes the key of a replica or a gateway, and prepares its directory for another machine.")
+    int replaceProcess(
             @Option(
                             names = "--directory",
                             required = true,
@@ -42,13 +47,45 @@ public final class ReplicaCommand {
                             description = "The new machine, if its name or address differs.")
                     @Nullable
                     String host,
+            @Option(
+                            names = "--site",
+                            paramLabel = "SITE",
+                            description = "The site of a machine that is new to the deployment.")
+                    @Nullable
+                    String site,
+            @Option(names = "--installer", paramLabel = "PROGRAM", description = SiteCommand.INSTALLER_DESCRIPTION)
+                    @Nullable
+                    String installer,
             @Option(names = "--yes", description = "Proceed although only this replica has some log entries.")
                     boolean isConfirmed,
-            @Parameters(paramLabel = "REPLICA", description = "For example controller-parent-2.") String name)
-            throws IOException {
+            @Parameters(paramLabel = "PROCESS", description = "For example controller-parent-2 or gateway-1.")
+                    String name)
+            throws IOException, InterruptedException {
         Deployment deployment = Deployment.open(directory);
-        ReplicaReplacement.Changes changes = new ReplicaReplacement(deployment, name).replace(host, isConfirmed);
+        if (installer != null && deployment.isExternal()) {
+            throw new IllegalArgumentException(
+                    "--installer cannot start " + name + " before the parent's operator has signed its new key");
+        }
+        ProcessReplacement.Changes changes =
+                new ProcessReplacement(deployment).replaceProcess(name, host, site, isConfirmed);
         var output = spec.commandLine().getOut();
+        int exitCode = 0;
+        if (installer == null) {
+            printSteps(deployment, name, changes, output);
+        } else {
+            exitCode = SiteCommand.installProcesses(deployment, installer, List.of(name), INSTALLATION_TIMEOUT, output);
+            SiteCommand.printFollowUps(deployment, List.of(name), output);
+        }
+        SiteLayout layout = SiteLayout.read(deployment);
+        if (layout.hasNamedSites()) {
+            SiteCommand.printLosses(layout, output);
+        }
+        return exitCode;
+    }
+
+    private static void printSteps(
+            Deployment deployment, String name, ProcessReplacement.Changes changes, PrintWriter output)
+            throws IOException {
         if (deployment.isExternal()) {
             output.println("Send " + deployment.getRequestFile(name)
                     + " to the parent's operator, who runs 'certificate revoke " + name
@@ -62,8 +99,15 @@ public final class ReplicaCommand {
                     .listAffectedAuthorities(List.of(certificates.readIdentity(name)))
                     .forEach(authority -> output.println(authority.describeInstallation()));
         }
-        output.println("Start " + name + " from its directory, without data. It copies the state from its group.");
+        output.println("Start " + name + " from its directory, without data. It copies the state from the others.");
+        if (!changes.processes().isEmpty()) {
+            output.println(
+                    "Copy each changed config.json to its host. A running process follows it without a restart.");
+        }
         changes.processes().forEach(process -> output.println("Changed config.json of " + process));
+        if (ProcessNames.isGateway(name) && changes.processes().contains(name)) {
+            output.println("Give the API's clients the URLs in " + deployment.getClientFile() + ".");
+        }
         for (String domain : changes.externalDomains()) {
             output.println("Send " + deployment.getBoundaryFile(domain) + " to the operator of " + domain
                     + ", who runs 'network apply --boundary'.");
@@ -80,9 +124,13 @@ public final class ReplicaCommand {
             @Parameters(paramLabel = "DIRECTORY", description = "The running replica's directory.") Path directory)
             throws IOException, InterruptedException {
         ProcessDirectory replica = new ProcessDirectory(directory);
-        String name = replica.readConfig(ControllerConfig.class).name();
+        ControllerConfig config = replica.readConfig(ControllerConfig.class);
+        String name = config.name();
         RecoveryMarkers markers = new RecoveryMarkers(replica.getDataDirectory());
-        markers.forceRecovery(isConfirmed);
+        // A running replica may have recovered by itself since its caller saw it wait.
+        if (markers.isRecovering() || GroupDiskQuery.fetchStatus(config) == null) {
+            markers.forceRecovery(isConfirmed);
+        }
         long deadlineNs = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
         while (markers.readPermission() != Permission.NONE && System.nanoTime() - deadlineNs < 0) {
             Thread.sleep(POLL_INTERVAL_MS);

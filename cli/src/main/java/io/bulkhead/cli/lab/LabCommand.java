@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
             OverloadCommand.class,
             MaintenanceCommand.class,
             SimulateCommand.class,
+            ScaleCommand.class,
             UpCommand.class,
             FaultCommand.class,
             DownCommand.class,

@@ -44,6 +44,12 @@ final class ThroughputCommand implements Callable<Integer> {
     @Option(names = "--seconds", defaultValue = "15", description = "The time at each rate. Default: ${DEFAULT-VALUE}.")
     private int seconds;
 
+    @Option(
+            names = "--hot-share",
+            defaultValue = "0",
+            description = "The fraction of the changes that go to 1%% of the flows. Default: ${DEFAULT-VALUE}.")
+    private double hotShare;
+
     @Option(names = "--seed", defaultValue = "1", description = "Selects the changes. Default: ${DEFAULT-VALUE}.")
     private long seed;
 
@@ -54,7 +60,7 @@ final class ThroughputCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         ThroughputScenario plan = new ThroughputScenario(changesPerMinute, seconds);
         Workload workload = WorkloadFiles.read(workloadDirectory);
-        Scenario scenario = plan.generate(workload, seed);
+        Scenario scenario = plan.generate(workload, hotShare, seed);
         OutputDirectory output = OutputDirectory.prepare(outputDirectory);
         output.saveWorkload(workload, scenario);
         LabRun run = new LabRun(

@@ -87,7 +87,7 @@ final class CommandProcessor {
         return !session.getQueuedCommands().isEmpty();
     }
 
-    /** Planning and trials must not make real updates wait as they do in a storm. */
+    /** Planning and what-ifs must not make real updates wait as they do in a storm. */
     private static int countUpdateEvents(Commands commands) {
         int count = commands.getIngressesCount();
 

@@ -176,12 +176,6 @@ public final class DomainController implements Controller {
         return hasCommands || context.routes.hasNewFailure() || localRouter.hasWork() || hasUntestedConditions;
     }
 
-    @Override
-    public boolean isUrgent() {
-        long nowNs = context.environment.getTimeNs();
-        return nowNs - failedAtNs < context.settings.stormDurationNs() || plans.isActivationRecent(nowNs);
-    }
-
     /** Returns whether the network changed or a route failed. */
     private boolean applyFailures(long nowNs) {
         NetworkState network = context.interior.network;
@@ -205,7 +199,7 @@ public final class DomainController implements Controller {
             failedAtNs = nowNs;
             // The upstream domains' switchovers wait for these frames, so they do not wait for this domain's.
             context.neighbours.sendDueFrames(nowNs);
-            context.dataPlane.flush(() -> {});
+            context.dataPlane.sendSwitchovers();
             if (hasNetworkFailure) {
                 failures.findPathsWithBrokenLegs(nowNs);
             }

@@ -27,6 +27,9 @@ public final class HandoverPolicy {
     /** Lets the leader connect too, if a follower's advantage is a peer that has only just started. */
     private static final int SLOW_CONFIRMATION_TICKS = toTicks(4_000);
 
+    /** A peer that resumes may answer a follower's ping long before the leader's older one, but not two in a row. */
+    private static final int MIN_CONFIRMING_SURVEY_COUNT = 2;
+
     private static final int RECENT_LOSS_TICKS = toTicks(2_000);
 
     /** A child that returns counts as flapping for this long, which covers a slow confirmation. */
@@ -130,6 +133,9 @@ public final class HandoverPolicy {
         /** Since when every survey has had a candidate; -1 if the last had none. */
         private long candidateTick = -1;
 
+        /** The surveys since {@link #candidateTick} that have ended with a candidate. */
+        private int confirmingSurveyCount;
+
         Term(long number) {
             this.number = number;
             survey = new Survey(number, tick, getMajorScore());
@@ -155,10 +161,14 @@ public final class HandoverPolicy {
                 startSurvey();
             }
             if (isSurveyDue) {
-                isSurveyDue = false;
-                Survey sent = survey;
-                followers.sendSurvey(sent, (replicaId, score) -> recordScore(sent, replicaId, score));
+                sendSurvey();
             }
+        }
+
+        private void sendSurvey() {
+            isSurveyDue = false;
+            Survey sent = survey;
+            followers.sendSurvey(sent, (replicaId, score) -> recordScore(sent, replicaId, score));
         }
 
         /** Returns whether the survey is obsolete. One child that connects and disconnects must not restart each survey. */
@@ -178,6 +188,7 @@ public final class HandoverPolicy {
             if (candidateId == null) {
                 candidateTick = -1;
             }
+            confirmingSurveyCount = candidateId == null ? 0 : confirmingSurveyCount + 1;
             boolean allowsMinorGain = !hasRecentLoss() && tick >= nextMinorTick;
             int minScore = allowsMinorGain ? reachability.getScore() + 1 : getMajorScore();
             survey = downstream.liarCount == 0
@@ -199,11 +210,21 @@ public final class HandoverPolicy {
                 candidateId = replicaId;
                 candidateScore = score;
                 candidateTick = candidateTick < 0 ? tick : candidateTick;
+                if (!hasEnoughSurveys() && survey.id() != tick) {
+                    startSurvey();
+                    sendSurvey();
+                }
             }
         }
 
+        /** Counts the present survey, which must have a candidate. */
+        private boolean hasEnoughSurveys() {
+            return confirmingSurveyCount + 1 >= MIN_CONFIRMING_SURVEY_COUNT;
+        }
+
         private boolean isConfirmed() {
-            return tick - startTick >= minTermTicks
+            return hasEnoughSurveys()
+                    && tick - startTick >= minTermTicks
                     && tick - candidateTick >= (hasRecentLoss() ? FAST_CONFIRMATION_TICKS : SLOW_CONFIRMATION_TICKS);
         }
 

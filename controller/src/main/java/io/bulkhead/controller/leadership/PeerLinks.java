@@ -2,6 +2,8 @@ package io.bulkhead.controller.leadership;
 
 import io.bulkhead.protocol.ControlLink;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -18,12 +20,13 @@ public record PeerLinks(
     }
 
     Reachability computeReachability(Predicate<ControlLink> isWorking) {
-        long peerCount = downlinks.stream()
-                .filter(isWorking)
-                .map(ControlLink::getPeerName)
-                .distinct()
-                .count();
+        Set<String> peerNames = new HashSet<>(2 * downlinks.size());
+        for (ControlLink link : downlinks) {
+            if (isWorking.test(link)) {
+                peerNames.add(link.getPeerName());
+            }
+        }
         return new Reachability(
-                (int) peerCount, uplinks.stream().filter(isWorking).count() >= uplinkQuorum);
+                peerNames.size(), uplinks.stream().filter(isWorking).count() >= uplinkQuorum);
     }
 }

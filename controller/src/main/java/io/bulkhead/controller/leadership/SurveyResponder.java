@@ -2,8 +2,9 @@ package io.bulkhead.controller.leadership;
 
 import io.bulkhead.protocol.ControlLink;
 import io.bulkhead.replication.Survey;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class SurveyResponder {
     private final Supplier<PeerLinks> linkSource;
     private final LinkedHashMap<ControlLink, Long> receiveCountsAtPing = new LinkedHashMap<>();
+
+    /** Those pinged in the present survey. The answer to an earlier ping may be as old as the leader's last. */
+    private final Set<ControlLink> surveyedLinks = new HashSet<>();
+
     private @Nullable Survey currentSurvey;
 
     public SurveyResponder(Supplier<PeerLinks> linkSource) {
@@ -26,14 +31,16 @@ public final class SurveyResponder {
                 return Survey.DECLINED;
             }
             currentSurvey = survey;
-            List<ControlLink> idleLinks =
-                    links.streamAll().filter(this::hasNoPendingPing).toList();
             receiveCountsAtPing.keySet().retainAll(links.streamAll().collect(Collectors.toSet()));
-            for (ControlLink link : idleLinks) {
-                receiveCountsAtPing.put(link, link.getReceiveCount());
-                link.sendPing();
-            }
+            surveyedLinks.clear();
         }
+        links.streamAll()
+                .filter(this::hasNoPendingPing)
+                .filter(surveyedLinks::add)
+                .forEach(link -> {
+                    receiveCountsAtPing.put(link, link.getReceiveCount());
+                    link.sendPing();
+                });
         return computeScore(links, survey);
     }
 

@@ -87,6 +87,10 @@ public final class ParentCleanup {
         }
         boolean hasLostPath = cleaned.getPathsCount() + cleaned.getReverse().getPathsCount()
                 < flow.getPathsCount() + flow.getReverse().getPathsCount();
+        if (!cleaned.getPathsList().equals(flow.getPathsList())) {
+            // The controller that restores a record without a time publishes it.
+            cleaned.clearChangedAtMs();
+        }
         if (hasLostPath && flow.getState() == FlowState.INSTALLED) {
             cleaned.setState(FlowState.PENDING);
         }

@@ -110,7 +110,7 @@ public final class Quarantines {
         if (decision.hasQuarantine() && entry != null) {
             applyQuarantine(children.getChild(entry.getNumber()), decision, releaseSender);
         } else if (decision.hasReleasedRegion()) {
-            // This region may have told its children lies, ignored them, or blamed them for its faults.
+            // This region may have told its children lies, ignored them, or penalized them for its faults.
             for (Child child : children.getAll()) {
                 trust.discardEvidence(child.number);
                 resynchronizeChild(child, releaseSender);

@@ -108,7 +108,8 @@ public final class ReportHandler {
                 .distinct()
                 .forEach(label -> handleUnconfirmedRoute(child, label, nowNs));
         handleReplies(child, session, report);
-        report.getIngressesList().forEach(status -> handleIngressStatus(child, status, nowNs));
+        engine.resolveStatuses(
+                report.getIngressesList(), (status, flow) -> handleIngressStatus(child, status, flow, nowNs));
         for (BrokenPath broken : report.getBrokenPathsList()) {
             Flow flow = flows.findByKey(broken.getFlowKey());
             if (flow != null && flow.source.getDomain() == child.number) {
@@ -134,6 +135,7 @@ public final class ReportHandler {
                         child,
                         report.getReceivedProbes(index),
                         report.getProbeTimesNs(index),
+                        LatencyAuditor.getProbeWaitNs(report, index),
                         report.getSentBeforeList());
             }
         }
@@ -155,6 +157,7 @@ public final class ReportHandler {
         // Last, so that an update never advances past a failure that the same report names.
         report.getPartialAcknowledgementsList().forEach(session::onPartlyApplied);
         session.onApplied(report.getAppliedSequence(), nowNs);
+        engine.getAllocator().startAnsweredSearches(network::getView, nowNs);
     }
 
     private void handleFailedRoutes(Child child, Report report, boolean isCurrent, long nowNs) {
@@ -169,15 +172,14 @@ public final class ReportHandler {
                 ignoredClaimCount++;
             }
         }
-        reported.forEach(route -> engine.failureReports.onRouteFailed(child, route, isCurrent, nowNs));
+        engine.failureReports.onRoutesFailed(child, reported, isCurrent, nowNs);
     }
 
-    private void handleIngressStatus(Child child, IngressStatus status, long nowNs) {
-        Flow flow = flows.findByKey(status.getFlowKey());
-        if (flow != null && flow.source.getDomain() == child.number) {
+    private void handleIngressStatus(Child child, IngressStatus status, Flow flow, long nowNs) {
+        if (flow.source.getDomain() == child.number) {
             child.setLastFlowStatusNs(nowNs);
             engine.onStatus(flow, status, nowNs);
-        } else if (flow != null) {
+        } else {
             ignoredClaimCount++;
             if (!child.foreignStatusLimit.tryAcquire(nowNs)) {
                 trust.quarantine(child.number, "foreign_flows", "keeps reporting on flows that enter elsewhere");

@@ -5,7 +5,7 @@ import io.bulkhead.controller.parent.update.UpdateEngine;
 
 /**
  * Decides how long the sweeps and audits of all routes yield to the repairs of a large failure. A liar can cause one, so they wait
- * for one deadline at most, and only at the start of a storm. The checks of single routes never wait.
+ * for half a deadline at most, and only at the start of a storm. The checks of single routes never wait.
  */
 final class TelemetryDelay {
     private static final int STORM_INTERVAL_DEADLINE_COUNT = 10;
@@ -29,6 +29,6 @@ final class TelemetryDelay {
             stormStartNs = isNewStorm ? nowNs : stormStartNs;
             lastBusyNs = nowNs;
         }
-        return stormStartNs > nowNs - 2 * settings.deadlineNs() ? settings.deadlineNs() : 0;
+        return stormStartNs > nowNs - 2 * settings.deadlineNs() ? settings.deadlineNs() / 2 : 0;
     }
 }

@@ -152,7 +152,10 @@ final class InheritedFlows implements RouteTable.Listener {
         }
         if (!flow.isDeleteRequested()) {
             adoptRequest(flow, request);
-            Ingress entry = unknown == null ? request : unknown.surveyed().getRequest();
+            // A key without paths may be that of a deleted predecessor.
+            Ingress entry = unknown == null || unknown.surveyed().getPathsCount() == 0
+                    ? request
+                    : unknown.surveyed().getRequest();
             // An entry with revision 0 has a provisional key, which its child may issue again.
             if (entry.getFlowKey() != flow.key && entry.getRevision() != 0) {
                 getInherited(flow).addFormerKey(entry.getFlowKey());
@@ -373,7 +376,7 @@ final class InheritedFlows implements RouteTable.Listener {
         }
     }
 
-    private static IngressStatus.Builder createStatus(Flow flow) {
+    private IngressStatus.Builder createStatus(Flow flow) {
         InheritedFlow inherited = getInherited(flow);
         IngressStatus.Builder status = IngressStatus.newBuilder()
                 .setFlowKey(flow.key)
@@ -383,16 +386,17 @@ final class InheritedFlows implements RouteTable.Listener {
         for (Path path : flow.getPaths()) {
             LivePath.Builder live = LivePath.newBuilder().setVersion(path.version);
             if (path.isPlacedHere() || path.isPlacedByChild()) {
-                live.setLatencyUs(path.getRecord().getLatencyUs())
-                        .setLegId(path.computeLegId())
-                        .setNeedsNoStandby(path.getRecord().getNeedsNoStandby());
+                live.setLatencyUs(path.getRecord().getLatencyUs()).setLegId(path.computeLegId());
             } else if (path.route != null) {
                 live.setRouteLabel(path.route.label);
             }
-            status.addPaths(live);
+            status.addPaths(live.setNeedsNoStandby(path.getRecord().getNeedsNoStandby()));
         }
         if (inherited.isDelegated && !flow.isCompliant() && flow.getRefusal() != null) {
             status.setRefusal(flow.getRefusal().toBuilder().clearDetail());
+        }
+        if (inherited.isDelegated) {
+            status.addAllPenalizedDomains(engine.failures.listPenalizedDomainIds(flow));
         }
         return status;
     }

@@ -1,10 +1,12 @@
 package io.bulkhead.controller.region;
 
+import com.google.common.collect.Streams;
 import io.bulkhead.controller.parent.inspection.InspectedPart;
 import io.bulkhead.controller.parent.inspection.PathInspector;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Inspection;
 import io.bulkhead.protocol.LegQuery;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
@@ -31,13 +33,24 @@ final class InspectionRelay {
                     .map(query -> legs.findLeg(query.getLegId()))
                     .filter(Objects::nonNull)
                     .forEach(pinnedLegs::addLeg);
+            List<Boolean> areKnown = inspection.getLegsList().stream()
+                    .map(query -> query.getLegId() == 0 || legs.findLeg(query.getLegId()) != null)
+                    .toList();
             inspector.inspectInheritedLegs(
                     inspection.getLegsList().stream().map(this::resolveQuery).toList(), results -> {
                         if (isSessionOpen.getAsBoolean()) {
                             report.editBackground()
                                     .addInspectionRepliesBuilder()
                                     .setRequestId(inspection.getRequestId())
-                                    .addAllLegs(results);
+                                    .addAllLegs(Streams.zip(
+                                                    results.stream(),
+                                                    areKnown.stream(),
+                                                    (leg, isKnown) -> isKnown
+                                                            ? leg
+                                                            : leg.toBuilder()
+                                                                    .clearIsComplete()
+                                                                    .build())
+                                            .toList());
                         }
                     });
         }

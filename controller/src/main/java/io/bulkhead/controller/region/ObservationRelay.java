@@ -3,6 +3,7 @@ package io.bulkhead.controller.region;
 import com.google.common.primitives.Ints;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.detection.LatencyAuditor;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.protocol.ClockMarker;
@@ -132,7 +133,10 @@ final class ObservationRelay {
             Route route = routes.findRoute(Route.getLabel(nonce));
             if (route != null
                     && route.domains[sourceMarkers.contains(nonce) ? 0 : route.links.length] == child.number) {
-                report.addProbe(nonce, childReport.getProbeTimesNs(index));
+                report.addProbe(
+                        nonce,
+                        childReport.getProbeTimesNs(index),
+                        context.environment().getTimeNs() - LatencyAuditor.getProbeWaitNs(childReport, index));
             }
         }
         for (ProbeCommitment commitment : childReport.getProbeCommitmentsList()) {

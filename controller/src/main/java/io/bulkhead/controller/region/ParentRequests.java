@@ -419,7 +419,10 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
             return;
         }
         long waitNs = context.deadlines().getWaitNs(demand.getRoundStartNs());
-        if (waitNs <= context.environment().getSettings().deadlineNs() / 2) {
+        // A slow honest child may need several rounds, so only a request that has had to repeat some limits their sum.
+        boolean hasTotalLimit = demand.hasLostCapacity();
+        long deadlineNs = context.environment().getSettings().deadlineNs();
+        if (waitNs + (hasTotalLimit ? demand.getMaxChargeNs() : 0) <= deadlineNs / 2) {
             return;
         }
         for (int domain :
@@ -427,6 +430,11 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
             if (waitNs > getTimeoutNs(request, domain)) {
                 context.trust().markSlow(domain, nowNs);
                 timedOutDomains.set(domain);
+                dropDomain(demand, domain);
+            } else if (hasTotalLimit
+                    && !request.resolved.hasEndpointIn(domain)
+                    && demand.getChargeNs(domain) + context.deadlines().getExcessWaitNs(demand.getRoundStartNs())
+                            > deadlineNs * 3 / 4) {
                 dropDomain(demand, domain);
             }
         }

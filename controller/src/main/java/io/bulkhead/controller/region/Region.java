@@ -279,7 +279,7 @@ public final class Region implements Uplink.Child {
                 || session.isBackgroundReportDue(!report.isEmpty(), nowNs);
         if (isDue && session.isWritable() && reportLimit.tryAcquire(nowNs)) {
             requests.displacedRoutes.traffic.addQuery(report.editBackground());
-            session.sendReport(report.takeReport(), nowNs);
+            session.sendReport(report.takeReport(nowNs), nowNs);
         }
     }
 
@@ -312,7 +312,7 @@ public final class Region implements Uplink.Child {
         hello.addAllDecisions(decisions.listDecisions());
         operationRelay.addDrainedLegs(true, nowNs);
         findingRelay.addFindings(true, nowNs);
-        hello.setReport(report.takeReport());
+        hello.setReport(report.takeReport(nowNs));
     }
 
     /** Returns their number. */

@@ -31,13 +31,15 @@ final class RegionAdvertiser {
     /** Far below the rate at which the parent sees churn, whatever the region's children send. */
     private static final long COST_INTERVAL_NS = 100 * Timing.MS;
 
-    private static final int COST_BURST_COUNT = 8;
+    /** Each domain and link of one cut may change the costs in a step of its own. The parent applies 32 changes at once. */
+    private static final int COST_BURST_COUNT = 24;
+
     private static final long ALARM_INTERVAL_NS = 500 * Timing.MS;
 
     /** All that the costs and the answers to Reserves depend on, but capacity. Views are compared by identity. */
     private record Basis(
             TopologyView view,
-            BitSet barredDomains,
+            BitSet excludedDomains,
             BitSet lastResorts,
             Map<Integer, DomainCosts> retainedCosts,
             boolean awaitsDomain) {}
@@ -122,7 +124,7 @@ final class RegionAdvertiser {
                 ? present.view()
                 : context.network().createView(new BitSet(), present.retainedCosts());
         // Equal costs are sent too: they make the parent retry its refused flows.
-        CostAdvertisement costs = RegionAdvertisement.compute(view, present.barredDomains());
+        CostAdvertisement costs = RegionAdvertisement.compute(view, present.excludedDomains());
         report.editAwaited()
                 .setCosts(costs.toBuilder()
                         .setOmitsDomains(costs.getOmitsDomains()
@@ -147,6 +149,7 @@ final class RegionAdvertiser {
                     .setSubject(alarm.getSubject())
                     .setElementCount(alarm.getElementCount())
                     .addAllElementKeys(alarm.getElementKeysList())
+                    .setDrained(alarm.getDrained())
                     .setDetail(alarm.getDetail()));
         }
         ChildAlarms alarms = builder.build();

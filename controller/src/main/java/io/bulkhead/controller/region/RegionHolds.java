@@ -2,7 +2,6 @@ package io.bulkhead.controller.region;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.primitives.Ints;
 import io.bulkhead.allocation.RegionLeg;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
@@ -17,6 +16,9 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What a region has set aside for its parent's updates, by flow key: its own links, and holds of its children under the
@@ -24,6 +26,8 @@ import java.util.Objects;
  */
 final class RegionHolds {
     private static final class Hold {
+        final long flowKey;
+
         /** The child with the flow's ingress, or the outside domain. */
         int ingressDomain;
 
@@ -34,21 +38,34 @@ final class RegionHolds {
 
         /** While a more urgent request may displace it; otherwise {@link #IRREVOCABLE}. */
         int rank = IRREVOCABLE;
+
+        Hold(long flowKey) {
+            this.flowKey = flowKey;
+        }
     }
 
     private record Release(long flowKey, int domain) {}
 
     private static final int IRREVOCABLE = -1;
 
+    private static final Comparator<Hold> DISPLACEMENT_ORDER =
+            Comparator.<Hold>comparingInt(hold -> -hold.rank).thenComparingLong(hold -> hold.flowKey);
+
     private final RegionContext context;
     private final RegionLegs legs;
     private final Long2ObjectMap<Hold> holds = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** By directed link. In a shortage, each of thousands of failed searches looks for victims on several. */
+    private final List<Set<Hold>> holdsByLink;
 
     private final Multiset<Release> unconfirmedReleases = HashMultiset.create();
 
     RegionHolds(RegionContext context, RegionLegs legs) {
         this.context = context;
         this.legs = legs;
+        holdsByLink = Stream.<Set<Hold>>generate(() -> new TreeSet<>(DISPLACEMENT_ORDER))
+                .limit(context.topology().getDirectedLinkCount())
+                .toList();
     }
 
     int getCount() {
@@ -57,7 +74,7 @@ final class RegionHolds {
 
     /** Starts a hold, or empties one. The children keep theirs until {@link #releaseDomains}. */
     void openHold(long flowKey, int ingressDomain, int bandwidthKbps) {
-        Hold hold = holds.computeIfAbsent(flowKey, unused -> new Hold());
+        Hold hold = holds.computeIfAbsent(flowKey, (long key) -> new Hold(key));
         releaseOwnResources(hold);
         hold.ingressDomain = ingressDomain;
         hold.bandwidthKbps = bandwidthKbps;
@@ -73,18 +90,20 @@ final class RegionHolds {
         hold.links = links;
         hold.domains = domains;
         hold.legs = heldLegs;
+        for (int link : links) {
+            holdsByLink.get(link).add(hold);
+        }
     }
 
     /** Returns the least urgent holds that keep a request of {@code rank} from having {@code missingKbps} more on a link, or none. */
     List<Long> listVictims(int directedLink, long missingKbps, int rank) {
-        List<Long2ObjectMap.Entry<Hold>> holders = holds.long2ObjectEntrySet().stream()
-                .filter(entry -> entry.getValue().rank > rank && Ints.contains(entry.getValue().links, directedLink))
-                .sorted(Comparator.comparingInt(entry -> -entry.getValue().rank))
-                .toList();
         List<Long> victims = new ArrayList<>();
-        for (int index = 0; index < holders.size() && missingKbps > 0; index++) {
-            victims.add(holders.get(index).getLongKey());
-            missingKbps -= holders.get(index).getValue().bandwidthKbps;
+        for (Hold hold : holdsByLink.get(directedLink)) {
+            if (missingKbps <= 0 || hold.rank <= rank) {
+                break;
+            }
+            victims.add(hold.flowKey);
+            missingKbps -= hold.bandwidthKbps;
         }
         return missingKbps > 0 ? List.of() : victims;
     }
@@ -192,6 +211,9 @@ final class RegionHolds {
 
     private void releaseOwnResources(Hold hold) {
         context.ledger().release(hold.links, hold.bandwidthKbps);
+        for (int link : hold.links) {
+            holdsByLink.get(link).remove(hold);
+        }
         hold.links = IntArrays.EMPTY_ARRAY;
         legs.releaseLegs(hold.legs);
         hold.legs = List.of();

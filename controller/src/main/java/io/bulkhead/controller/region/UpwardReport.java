@@ -1,5 +1,6 @@
 package io.bulkhead.controller.region;
 
+import com.google.common.primitives.Ints;
 import io.bulkhead.controller.CounterBuffer;
 import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.FaultLocation;
@@ -15,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -29,6 +31,7 @@ final class UpwardReport {
     private Long2ObjectMap<IngressStatus> statuses = new Long2ObjectLinkedOpenHashMap<>();
     private Set<BrokenPath> brokenPaths = new LinkedHashSet<>();
     private Set<FaultLocation> faultLocations = new LinkedHashSet<>();
+    private final LongArrayList probeWaitStartsNs = new LongArrayList();
     private final CounterBuffer counters = new CounterBuffer();
     private final ReplyWriter replies = new ReplyWriter();
     private boolean isEmpty = true;
@@ -100,9 +103,11 @@ final class UpwardReport {
         }
     }
 
-    void addProbe(long nonce, long nowNs) {
+    /** {@code childTimeNs} is on the child's clock, and {@code waitStartNs} on this region's. */
+    void addProbe(long nonce, long childTimeNs, long waitStartNs) {
         if (report.getReceivedProbesCount() < MAX_PROBE_COUNT) {
-            editAwaited().addReceivedProbes(nonce).addProbeTimesNs(nowNs);
+            editAwaited().addReceivedProbes(nonce).addProbeTimesNs(childTimeNs);
+            probeWaitStartsNs.add(waitStartNs);
         }
     }
 
@@ -120,13 +125,14 @@ final class UpwardReport {
     }
 
     /** Returns the report and starts the next. */
-    Report.Builder takeReport() {
+    Report.Builder takeReport(long nowNs) {
         Report.Builder taken = report.addAllFailedRoutes(failedRoutes)
                 .addAllUnconfirmedRoutes(unconfirmedRoutes)
                 .addAllPorts(ports.values())
                 .addAllBrokenPaths(brokenPaths)
                 .addAllFaultLocations(faultLocations)
                 .addAllIngresses(statuses.values());
+        probeWaitStartsNs.forEach(startNs -> taken.addProbeWaitsUs(Ints.saturatedCast((nowNs - startNs) / 1_000)));
         counters.addTo(taken);
         replies.drainTo(taken);
         clear();
@@ -145,6 +151,7 @@ final class UpwardReport {
         statuses = new Long2ObjectLinkedOpenHashMap<>();
         brokenPaths = new LinkedHashSet<>();
         faultLocations = new LinkedHashSet<>();
+        probeWaitStartsNs.clear();
         counters.clear();
         replies.clear();
         isEmpty = true;

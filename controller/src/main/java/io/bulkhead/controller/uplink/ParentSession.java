@@ -18,6 +18,9 @@ public final class ParentSession {
     /** Lets an acknowledgement and the switches' answers to the same Commands share a report. */
     private static final long COALESCING_DELAY_NS = 10_000_000;
 
+    /** While commands wait for switches or the log. The parent takes twice this silence for a hang. */
+    private static final long KEEP_ALIVE_INTERVAL_NS = 150_000_000;
+
     enum State {
         /** Waits for the domain's switches or the region's children. */
         WELCOMED,
@@ -55,6 +58,7 @@ public final class ParentSession {
     private boolean isAcknowledgementAwaited;
     private boolean isBackgroundReportPending;
     private long pendingSinceNs;
+    private long caughtUpNs;
 
     ParentSession(Connection<ChildMessage> connection, Welcome welcome) {
         this.connection = connection;
@@ -92,6 +96,10 @@ public final class ParentSession {
     }
 
     public boolean isBackgroundReportDue(boolean hasEvents, long nowNs) {
+        caughtUpNs = getBacklog() == 0 ? nowNs : caughtUpNs;
+        if (getBacklog() > 0 && Math.min(getReportAgeNs(nowNs), nowNs - caughtUpNs) >= KEEP_ALIVE_INTERVAL_NS) {
+            return true;
+        }
         if (!isBackgroundReportPending && (hasEvents || appliedSequence != reportedSequence)) {
             isBackgroundReportPending = true;
             pendingSinceNs = nowNs;

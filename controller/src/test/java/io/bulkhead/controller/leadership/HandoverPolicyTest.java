@@ -111,6 +111,32 @@ final class HandoverPolicyTest {
         assertThat(handoverTimesMs).isEmpty();
     }
 
+    /** A starved switch serves each of its connections once in a long pass, those of the followers first. */
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1_000})
+    void peersThatResumeAndAnswerTheFollowersFirstCauseNoHandover(int passMs) {
+        startGroup(Downstream.SWITCHES, 10);
+        long resumeMs = nowMs + 1_500;
+        isSilent = (replica, peer) ->
+                peer.startsWith("d") && nowMs < resumeMs + passMs && (replica == 0 || nowMs != resumeMs);
+
+        runFor(10_000);
+
+        assertThat(handoverTimesMs).isEmpty();
+    }
+
+    /** In each pass, a starved host serves the leader's connections first, and then the followers' one by one. */
+    @Test
+    void peersThatAnswerInLongPassesCauseNoHandover() {
+        startGroup(Downstream.SWITCHES, 10);
+        isSilent = (replica, peer) -> peer.startsWith("d")
+                && nowMs % 3_000 != (replica == 0 ? 0 : 1_000 + 100 * Integer.parseInt(peer.substring(1)));
+
+        runFor(60_000);
+
+        assertThat(handoverTimesMs).isEmpty();
+    }
+
     @Test
     void switchesThatAreBusyWithTheLeadersChangesCauseNoHandover() {
         startGroup(Downstream.SWITCHES, 2);

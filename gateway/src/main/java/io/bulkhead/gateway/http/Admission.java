@@ -9,6 +9,7 @@ import io.vertx.ext.web.RoutingContext;
 
 /** Reads request bodies, and bounds the requests and bytes in progress, and with them every queue behind. */
 final class Admission {
+    private static final int MAX_ANONYMOUS_REQUEST_COUNT = 32;
     private static final int MAX_REQUEST_COUNT = 2_048;
     private static final long MAX_BODY_BYTES = 64 << 20;
 
@@ -51,6 +52,14 @@ final class Admission {
             context.response().writeContinue();
         }
         return promise.future();
+    }
+
+    /** Anyone can send these, so they get few of the slots. */
+    Future<byte[]> admitAnonymousRequest(RoutingContext context, int maxBodyBytes) {
+        if (requests.getAmount("") >= MAX_ANONYMOUS_REQUEST_COUNT) {
+            throw new ProblemException(429, "the gateway has " + MAX_ANONYMOUS_REQUEST_COUNT + " logins in progress");
+        }
+        return admitRequest(context, "", maxBodyBytes);
     }
 
     private static ProblemException createDisconnectionError() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.TokenRecord;
 import io.vertx.core.Future;
@@ -16,7 +17,10 @@ import io.vertx.ext.web.RoutingContext;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +70,11 @@ public final class ApiRequest {
         return FlowSpecs.validateId(name, Objects.requireNonNull(context.pathParam(name)));
     }
 
+    /** As {@link #getPathId}, but also accepts "ID/RECEIVER", whose slash is %2F in the path. */
+    public String getPathFlowId(String name) {
+        return Receivers.validateFlowId(name, Objects.requireNonNull(context.pathParam(name)));
+    }
+
     public @Nullable String findHeader(String name) {
         return context.request().getHeader(name);
     }
@@ -74,9 +83,35 @@ public final class ApiRequest {
         return context.queryParams().get(name);
     }
 
+    public Set<String> getParameterNames() {
+        return context.queryParams().names();
+    }
+
     public long getLongParameter(String name, long minimum, long maximum, long defaultValue) {
         String text = findParameter(name);
         return text == null ? defaultValue : parseLong(name, text, minimum, maximum);
+    }
+
+    /** Accepts an RFC 3339 time, a date for its start in UTC, or Unix milliseconds. */
+    public long getTimeParameterMs(String name, long defaultValue) {
+        String text = findParameter(name);
+        if (text == null) {
+            return defaultValue;
+        }
+        // Fewer digits are more likely a year, or Unix seconds.
+        if (text.matches("[0-9]{12,15}")) {
+            return Long.parseLong(text);
+        }
+        try {
+            // A query string turns an unescaped + into a space.
+            String time = text.length() == "2027-01-31".length() ? text + "T00:00:00Z" : text.replace(' ', '+');
+            return OffsetDateTime.parse(time).toInstant().toEpochMilli();
+        } catch (DateTimeParseException | ArithmeticException e) {
+            throw new InvalidFieldException(
+                    name,
+                    text,
+                    "must be a date in UTC such as 2027-01-31, a time with its offset such as 2027-01-31T08:00:00+01:00, or Unix milliseconds");
+        }
     }
 
     public boolean getFlagParameter(String name) {

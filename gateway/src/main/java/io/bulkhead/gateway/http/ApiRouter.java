@@ -114,12 +114,12 @@ public final class ApiRouter {
         AccessRole role = operation.requiredRole();
         if (role == null) {
             validateParameterNames(context.queryParams(), operation);
-            handler.apply(new ApiRequest(
-                            context,
-                            TokenRecord.getDefaultInstance(),
-                            new byte[0],
-                            Future::succeededFuture,
-                            responseBudget))
+            // A probe has no body, and must pass while the gateway is at its limits.
+            Future<byte[]> body = operation.method().equals(HttpMethod.GET)
+                    ? Future.succeededFuture(new byte[0])
+                    : admission.admitAnonymousRequest(context, operation.maxBodyBytes());
+            body.compose(bytes -> handler.apply(new ApiRequest(
+                            context, TokenRecord.getDefaultInstance(), bytes, Future::succeededFuture, responseBudget)))
                     .onFailure(context::fail);
             return;
         }

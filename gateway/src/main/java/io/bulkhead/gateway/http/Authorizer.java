@@ -18,8 +18,10 @@ public final class Authorizer {
 
     private final Tokens tokens;
     private final AccessFailureLog failureLog;
+    private final @Nullable IdentityProvider identityProvider;
 
-    public Authorizer(Tokens tokens, AccessFailureLog failureLog) {
+    public Authorizer(Tokens tokens, AccessFailureLog failureLog, @Nullable IdentityProvider identityProvider) {
+        this.identityProvider = identityProvider;
         this.tokens = tokens;
         this.failureLog = failureLog;
     }
@@ -32,6 +34,23 @@ public final class Authorizer {
         String secret = findSecret(request);
         if (secret == null) {
             throw rejectRequest(request, operationId, 401, "", "must be 'Bearer TOKEN'");
+        }
+        // A JWT has dots, and the secret of a stored token has none.
+        if (identityProvider != null && secret.contains(".")) {
+            return identityProvider
+                    .verifyToken(secret)
+                    .onFailure(failure -> {
+                        if (failure instanceof ProblemException problem
+                                && problem.getProblem().status() != 503) {
+                            recordFailure(
+                                    request,
+                                    operationId,
+                                    problem.getProblem().status(),
+                                    "",
+                                    problem.getProblem().detail());
+                        }
+                    })
+                    .map(token -> checkToken(request, operationId, requiredRole, token));
         }
         TokenRecord token = tokens.findBySecret(secret);
         // Only the parent knows whether an unknown token is new, a suspended one resumed, and whether one with too low
@@ -95,8 +114,12 @@ public final class Authorizer {
 
     private ProblemException rejectRequest(
             HttpServerRequest request, String operationId, int status, String actor, String detail) {
+        recordFailure(request, operationId, status, actor, detail);
+        return ProblemException.forField(status, "Authorization", "", detail);
+    }
+
+    private void recordFailure(HttpServerRequest request, String operationId, int status, String actor, String detail) {
         String action = status == 401 ? "login.failed" : "access.denied";
         failureLog.recordFailure(action, actor, request.remoteAddress().hostAddress(), operationId, detail);
-        return ProblemException.forField(status, "Authorization", "", detail);
     }
 }

@@ -1,6 +1,7 @@
 package io.bulkhead.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.protocol.AccessRole;
 import io.vertx.core.http.HttpMethod;
@@ -47,7 +48,7 @@ record Operation(
     private static Operation parseOperation(JsonNode document, String path, String method, JsonNode definition) {
         List<String> queryParameters = new ArrayList<>();
         List<String> headers = new ArrayList<>();
-        for (JsonNode entry : definition.path("parameters")) {
+        for (JsonNode entry : Iterables.concat(definition.path("parameters"), definition.path("x-parameters"))) {
             JsonNode parameter = entry.has("$ref")
                     ? document.requiredAt(entry.get("$ref").asText().substring(1))
                     : entry;

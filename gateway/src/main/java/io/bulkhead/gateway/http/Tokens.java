@@ -79,6 +79,9 @@ public final class Tokens {
 
     /** Returns the present state of {@code token}, which may be an earlier copy. */
     public State getState(TokenRecord token) {
+        if (token.getName().startsWith(IdentityProvider.NAME_PREFIX)) {
+            return token.getExpiresAtMs() <= clock.millis() ? State.EXPIRED : State.ACTIVE;
+        }
         TokenRecord current = findByName(token.getName());
         if (current == null
                 || revokedTokens.isRevoked(current)

@@ -39,23 +39,45 @@ public final class FlowHealths {
         if (!isForwarding(reported)) {
             return reported;
         }
-        // A bidirectional flow is only as healthy as its worse direction.
-        int pathCount = flow.hasReverse()
-                ? Math.min(flow.getPathsCount(), flow.getReverse().getPathsCount())
-                : flow.getPathsCount();
-        if (pathCount == 0) {
+        if (countPaths(flow) == 0) {
             return flow.getCause() == ChangeCause.PATH_FAILURE ? PATH_FAILED : NOT_INSTALLED;
         }
         // A host's excess must not hide a missing standby or a refusal.
         if (reported.getLevel() == Level.DEGRADED && reported.getCause() != Cause.METER_EXCEEDED) {
             return reported;
         }
-        if (pathCount == 1
-                && flow.getSpec().getDiversityCount() > 0
-                && !flow.getPaths(0).getNeedsNoStandby()) {
+        if (lacksStandby(flow)) {
             return NO_STANDBY;
         }
         return flow.getState() == FlowState.REFUSED ? RULES_NOT_MET : reported;
+    }
+
+    /** Returns whether the flow is down only because its latest put is still in progress. */
+    public static boolean isAwaitingFirstPath(FlowRecord flow) {
+        return FlowMirror.listParts(flow).stream().allMatch(part -> {
+            FlowHealth health = computeHealth(part);
+            return health.getLevel() != Level.DOWN
+                    || (health.getCause() == Cause.NOT_INSTALLED && part.getState() == FlowState.PENDING);
+        });
+    }
+
+    /** Returns whether the flow asks for two paths, and has only one that works. Its health may show another cause. */
+    public static boolean isUnprotected(FlowRecord flow) {
+        return FlowMirror.listParts(flow).stream()
+                .anyMatch(part -> lacksStandby(part) || part.getHealth().getCause() == Cause.STANDBY_FAILED);
+    }
+
+    /** A bidirectional flow is only as healthy as its worse direction. */
+    private static int countPaths(FlowRecord flow) {
+        return flow.hasReverse()
+                ? Math.min(flow.getPathsCount(), flow.getReverse().getPathsCount())
+                : flow.getPathsCount();
+    }
+
+    private static boolean lacksStandby(FlowRecord flow) {
+        return countPaths(flow) == 1
+                && flow.getSpec().getDiversityCount() > 0
+                && !flow.getPaths(0).getNeedsNoStandby();
     }
 
     public static boolean isForwarding(FlowHealth health) {

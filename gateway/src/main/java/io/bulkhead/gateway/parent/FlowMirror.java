@@ -2,6 +2,7 @@ package io.bulkhead.gateway.parent;
 
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Receivers;
+import io.bulkhead.protocol.FlowAnnotation;
 import io.bulkhead.protocol.FlowFeed;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
@@ -23,7 +24,13 @@ import org.jspecify.annotations.Nullable;
 public final class FlowMirror {
     public interface Listener {
         /** Follows the application of {@code flows}. */
-        void onFlowsChanged(List<FlowRecord> flows);
+        default void onFlowsChanged(List<FlowRecord> flows) {}
+
+        /** Is called for each record, during its application. {@code previous} is null for a flow that the mirror lacked. */
+        default void onFlowReplaced(@Nullable FlowRecord previous, FlowRecord flow) {}
+
+        /** All flows are discarded. A copy follows. */
+        default void onCleared() {}
 
         /** A reader that has not reached {@code sequence} has missed a change that the mirror no longer has. */
         default void onChangesLost(long sequence) {}
@@ -81,6 +88,11 @@ public final class FlowMirror {
         return stateCounts[state.getNumber()];
     }
 
+    /** Includes deleted flows. */
+    public int getRecordCount() {
+        return slots.size();
+    }
+
     /** Leaves out deleted flows. */
     public int getFlowCount(FlowHealth.Level level) {
         return healthCounts[level.getNumber()];
@@ -128,7 +140,7 @@ public final class FlowMirror {
     }
 
     /** Returns whether every flow is at least as new as it was at {@code requiredSequence}. */
-    boolean hasReached(long requiredSequence) {
+    public boolean hasReached(long requiredSequence) {
         return !hasMore && sequence >= requiredSequence;
     }
 
@@ -141,7 +153,7 @@ public final class FlowMirror {
         }
         List<FlowRecord> changed = new ArrayList<>(feed.getFlowsCount());
         for (FlowRecord flow : feed.getFlowsList()) {
-            FlowRecord record = flow.getSequence() > sequence ? joinRecord(flow) : null;
+            FlowRecord record = flow.getSequence() > sequence ? joinRecord(mergeAnnotation(flow)) : null;
             if (record != null) {
                 applyRecord(record);
                 changed.add(record);
@@ -167,7 +179,20 @@ public final class FlowMirror {
         exclusionCount = 0;
         sequence = 0;
         purgedSequence = 0;
+        listeners.forEach(Listener::onCleared);
         listeners.forEach(listener -> listener.onChangesLost(Long.MAX_VALUE));
+    }
+
+    private static FlowRecord mergeAnnotation(FlowRecord flow) {
+        if (!flow.hasAnnotation()) {
+            return flow;
+        }
+        FlowAnnotation annotation = flow.getAnnotation();
+        return flow.toBuilder()
+                .setSpec(flow.getSpec().toBuilder().setDescription(annotation.getDescription()))
+                .setRevision(Math.max(flow.getRevision(), annotation.getRevision()))
+                .clearAnnotation()
+                .build();
     }
 
     private @Nullable FlowRecord joinRecord(FlowRecord flow) {
@@ -180,6 +205,9 @@ public final class FlowMirror {
     private void applyRecord(FlowRecord record) {
         String id = record.getSpec().getId();
         Slot slot = slots.get(id);
+        for (Listener listener : listeners) {
+            listener.onFlowReplaced(slot == null ? null : slot.record, record);
+        }
         if (slot == null) {
             slot = new Slot(record);
             slots.put(id, slot);

@@ -3,10 +3,8 @@ package io.bulkhead.gateway.parent;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Receivers;
-import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -17,10 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins the flows that the parent stores for a request with {@code destinations} into one record; see {@link Receivers}. */
 final class JoinedFlows {
-    private static final FlowHealth RULES_NOT_MET = FlowHealth.newBuilder()
-            .setLevel(FlowHealth.Level.DEGRADED)
-            .setCause(FlowHealth.Cause.RULES_NOT_MET)
-            .build();
 
     /** By the request's ID, and then by the flow's. Only for the requests that have, or lately had, receivers. */
     private final Map<String, Map<String, FlowRecord>> partsById = new HashMap<>();
@@ -84,7 +78,7 @@ final class JoinedFlows {
         List<FlowRecord> receivers = Receivers.listFlows(request).stream()
                 .map(spec -> getReceiver(spec, latest, parts.get(spec.getId())))
                 .toList();
-        boolean isThrottled = hasNarrowerPath(receivers, request);
+
         for (FlowRecord receiver : receivers) {
             if (receiver.getState() == FlowState.PENDING) {
                 joined.setState(FlowState.PENDING).clearRefusal();
@@ -94,10 +88,7 @@ final class JoinedFlows {
                                 .setDetail("destination " + receiver.getSpec().getDestination() + ": "
                                         + receiver.getRefusal().getDetail()));
             }
-            joined.addReceivers(
-                    isThrottled && !receiver.hasHealth()
-                            ? receiver.toBuilder().setHealth(RULES_NOT_MET).build()
-                            : receiver);
+            joined.addReceivers(receiver);
         }
         return joined;
     }
@@ -112,14 +103,6 @@ final class JoinedFlows {
                 .setRevision(latest.getRevision())
                 .setState(part == null && latest.getDeleteRequested() ? FlowState.DELETED : FlowState.PENDING)
                 .build();
-    }
-
-    /** The receivers have one meter, so one that is refused a higher bandwidth keeps all at the earlier one. */
-    private static boolean hasNarrowerPath(Collection<FlowRecord> receivers, FlowSpec request) {
-        return receivers.stream()
-                .filter(receiver -> receiver.getState() == FlowState.REFUSED)
-                .flatMap(receiver -> receiver.getPathsList().stream())
-                .anyMatch(path -> path.getBandwidthKbps() < request.getBandwidthKbps());
     }
 
     void purgeDeletions(long throughSequence) {

@@ -46,6 +46,7 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
     private @Nullable TokenSet tokenSet;
     private @Nullable Connection<GatewayMessage> leader;
     private long leaderLostAtNs = System.nanoTime();
+    private long sessionCount;
     private long term;
     private long restoreTerm;
     private LongSupplier parentHeapSupplier = () -> 0;
@@ -95,6 +96,11 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
         return term;
     }
 
+    /** Increases with each session. The feed may omit what happened between two. */
+    public long getSessionCount() {
+        return sessionCount;
+    }
+
     public boolean hasLeader() {
         return leader != null;
     }
@@ -116,13 +122,25 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
 
     /** Completes once the mirror has every change that was acknowledged, by any gateway, before this call. */
     public Future<Void> awaitCurrentMirror() {
-        return sendRequest(createSequenceRequest()).compose(reply -> {
+        return fetchMirrorTimeMs().mapEmpty();
+    }
+
+    /** As {@link #awaitCurrentMirror}, and returns the parent's time up to which the mirror is complete. */
+    public Future<Long> fetchMirrorTimeMs() {
+        return fetchMirrorTimeMs(createSequenceRequest());
+    }
+
+    /** The same for another request that is answered with a sequence. */
+    public Future<Long> fetchMirrorTimeMs(GatewayMessage.Builder request) {
+        return sendRequest(request).compose(reply -> {
+            long timeMs = reply.getSequenceReply().getTimeMs();
             SequenceWaiter waiter = new SequenceWaiter(reply.getSequenceReply().getSequence(), Promise.promise());
             if (mirror.hasReached(waiter.sequence())) {
-                return Future.succeededFuture();
+                return Future.succeededFuture(timeMs);
             }
             sequenceWaiters.add(waiter);
-            return applyTimeout(waiter.promise(), () -> sequenceWaiters.remove(waiter));
+            return applyTimeout(waiter.promise(), () -> sequenceWaiters.remove(waiter))
+                    .map(timeMs);
         });
     }
 
@@ -184,6 +202,7 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
                     change -> change.reply().tryFail(new ParentUnavailableException("the parent group was restored")));
         }
         leader = connection;
+        sessionCount++;
         term = leadership.getTerm();
         restoreTerm = leadership.getRestoreTerm();
         tokenSet = leadership.getTokenSet();

@@ -1,13 +1,11 @@
 package io.bulkhead.gateway.resource;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.ChangeSender;
 import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.parent.ParentLink;
-import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.SharedUsage;
 import io.bulkhead.protocol.AuditItem;
 import io.bulkhead.protocol.AuditPage;
@@ -27,19 +25,7 @@ public final class AuditResource {
     /** Each holds a page of entries, and may read the whole log. */
     private static final int MAX_SEARCH_COUNT = 16;
 
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    private record Entry(
-            long sequence,
-            long timeMs,
-            String actor,
-            String address,
-            String action,
-            String subject,
-            String detail,
-            @Nullable Long revision,
-            @Nullable FlowSpec spec) {}
-
-    private record Page(List<Entry> entries, @Nullable String nextCursor, long archivedSequence) {}
+    private record Page(List<AuditEntry> entries, @Nullable String nextCursor, long archivedSequence) {}
 
     private final ParentLink parent;
     private final ChangeSender sender;
@@ -80,13 +66,15 @@ public final class AuditResource {
         private final @Nullable String actor;
         private final @Nullable String action;
         private final @Nullable String subject;
-        private final List<Entry> entries = new ArrayList<>();
+        private final List<AuditEntry> entries = new ArrayList<>();
+        private final long sinceMs;
         private long cursor;
 
         Search(ApiRequest request) {
             this.request = request;
             limit = (int) request.getLongParameter("limit", 1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
             cursor = request.getLongParameter("cursor", 1, Long.MAX_VALUE, Long.MAX_VALUE);
+            sinceMs = request.getTimeParameterMs("since", 0);
             actor = request.findParameter("actor");
             action = request.findParameter("action");
             subject = request.findParameter("subject");
@@ -118,7 +106,7 @@ public final class AuditResource {
                         if (entries.size() == limit) {
                             return true;
                         }
-                        entries.add(describeItem(stored.getSequence() + index, record, item));
+                        entries.add(AuditEntry.create(stored.getSequence() + index, record, item));
                     }
                     cursor = stored.getSequence() + index;
                 }
@@ -127,22 +115,10 @@ public final class AuditResource {
         }
 
         private boolean isMatch(AuditRecord record, AuditItem item) {
-            return (actor == null || actor.equals(record.getActor()))
+            return record.getTimeMs() >= sinceMs
+                    && (actor == null || actor.equals(record.getActor()))
                     && (action == null || item.getAction().startsWith(action))
                     && (subject == null || subject.equals(item.getSubject()));
         }
-    }
-
-    private static Entry describeItem(long sequence, AuditRecord record, AuditItem item) {
-        return new Entry(
-                sequence,
-                record.getTimeMs(),
-                record.getActor(),
-                record.getAddress(),
-                item.getAction(),
-                item.getSubject(),
-                item.getDetail(),
-                item.getRevision() == 0 ? null : item.getRevision(),
-                item.hasSpec() ? item.getSpec() : null);
     }
 }

@@ -17,10 +17,8 @@ public final class ConsoleResource {
 
     private record Library(String webJar, String path) {}
 
-    private static final Map<String, Library> LIBRARIES = Map.of(
-            "cytoscape.js", new Library("cytoscape", "dist/cytoscape.esm.min.mjs"),
-            "tabulator.js", new Library("tabulator-tables", "dist/js/tabulator_esm.min.js"),
-            "tabulator.css", new Library("tabulator-tables", "dist/css/tabulator_simple.min.css"));
+    private static final Map<String, Library> LIBRARIES =
+            Map.of("cytoscape.js", new Library("cytoscape", "dist/cytoscape.esm.min.mjs"));
 
     private final WebJarVersionLocator locator = new WebJarVersionLocator();
 

@@ -6,6 +6,7 @@ import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.Receivers;
@@ -15,7 +16,9 @@ import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -23,17 +26,39 @@ import java.util.function.Predicate;
 final class FlowFilter {
     private final ApiRequest request;
     private final InventoryIndex inventory;
+    private final Function<FlowRecord, List<PathRecord>> pathSelector;
     private Predicate<FlowRecord> predicate = flow -> true;
 
-    private FlowFilter(ApiRequest request, InventoryIndex inventory) {
+    private FlowFilter(
+            ApiRequest request, InventoryIndex inventory, Function<FlowRecord, List<PathRecord>> pathSelector) {
+        this.pathSelector = pathSelector;
         this.request = request;
         this.inventory = inventory;
     }
 
-    static Predicate<FlowRecord> parseFilter(ApiRequest request, InventoryIndex inventory) {
-        FlowFilter filter = new FlowFilter(request, inventory);
+    /** Returns whether {@code request} has a parameter that selects flows. */
+    static boolean hasFilter(ApiRequest request) {
+        return request.getParameterNames().stream().anyMatch(name -> !name.equals("from") && !name.equals("to"));
+    }
+
+    static Predicate<FlowRecord> parseFilter(ApiRequest request, InventoryIndex inventory, LostPaths lostPaths) {
+        String paths = Objects.requireNonNullElse(request.findParameter("paths"), "present");
+        Function<FlowRecord, List<PathRecord>> listLostPaths =
+                flow -> lostPaths.listLostPaths(flow.getSpec().getId());
+        FlowFilter filter = new FlowFilter(
+                request,
+                inventory,
+                switch (paths) {
+                    case "present" -> LostPaths::listPaths;
+                    case "lost" -> listLostPaths;
+                    default -> throw new InvalidFieldException("paths", paths, "must be present or lost");
+                });
         if (!request.getFlagParameter("include_deleted") && request.findParameter("state") == null) {
             filter.predicate = flow -> flow.getState() != FlowState.DELETED;
+        }
+        if (paths.equals("lost")) {
+            filter.predicate =
+                    filter.predicate.and(flow -> !listLostPaths.apply(flow).isEmpty());
         }
         filter.addCondition("state", text -> {
             FlowState state = EnumNames.parseName(FlowState.class, "state", text);
@@ -47,6 +72,11 @@ final class FlowFilter {
             FlowHealth.Level level = EnumNames.parseName(FlowHealth.Level.class, "health", text);
             return flow -> FlowHealths.computeHealth(flow).getLevel() == level;
         });
+        filter.addCondition("priority", text -> {
+            long priority = ApiRequest.parseLong("priority", text, 0, FlowSpecs.MAX_PRIORITY);
+            return flow -> flow.getSpec().getPriority() == priority;
+        });
+        filter.addCondition("srlg", filter::createSrlgCondition);
         filter.addCondition("source", id -> flow -> flow.getSpec().getSource().equals(id));
         filter.addCondition(
                 "destination",
@@ -70,6 +100,7 @@ final class FlowFilter {
         return flow -> {
             FlowSpec spec = flow.getSpec();
             return containsTerm.test(spec.getId())
+                    || containsTerm.test(spec.getDescription())
                     || containsTerm.test(spec.getSource())
                     || Receivers.listDestinations(spec).stream().anyMatch(containsTerm);
         };
@@ -103,6 +134,16 @@ final class FlowFilter {
         return flow -> usesAnyLink(flow, links);
     }
 
+    private Predicate<FlowRecord> createSrlgCondition(String id) {
+        int number = inventory.getInventory().getSharedSrlgsList().stream()
+                .filter(srlg -> srlg.getId().equals(id))
+                .findAny()
+                .orElseThrow(() -> new InvalidFieldException("srlg", id, "no such shared SRLG"))
+                .getNumber();
+        return flow -> pathSelector.apply(flow).stream()
+                .anyMatch(path -> path.getSharedSrlgsList().contains(number));
+    }
+
     private BitSet selectLinks(Predicate<BoundaryLink> selector) {
         BitSet numbers = new BitSet();
         inventory.getInventory().getBoundaryLinksList().stream()
@@ -111,8 +152,8 @@ final class FlowFilter {
         return numbers;
     }
 
-    private static boolean usesAnyLink(FlowRecord flow, BitSet numbers) {
-        for (PathRecord path : flow.getPathsList()) {
+    private boolean usesAnyLink(FlowRecord flow, BitSet numbers) {
+        for (PathRecord path : pathSelector.apply(flow)) {
             RouteRecord route = path.getRoute();
             for (int index = 0; index < route.getLinksCount(); index++) {
                 if (numbers.get(route.getLinks(index) / 2)) {
@@ -120,6 +161,6 @@ final class FlowFilter {
                 }
             }
         }
-        return flow.getReceiversList().stream().anyMatch(receiver -> usesAnyLink(receiver, numbers));
+        return false;
     }
 }

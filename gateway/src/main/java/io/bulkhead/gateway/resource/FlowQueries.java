@@ -10,6 +10,7 @@ import io.bulkhead.gateway.parent.ScanQueue;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.FlowHistory;
@@ -21,6 +22,7 @@ import io.vertx.core.Vertx;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -56,10 +58,12 @@ public final class FlowQueries {
 
     private final ParentLink parent;
     private final FlowMirror mirror;
+    private final LostPaths lostPaths;
     private final FlowWaiters waiters;
     private final ScanQueue historyScans;
 
-    public FlowQueries(Vertx vertx, ParentLink parent) {
+    public FlowQueries(Vertx vertx, ParentLink parent, LostPaths lostPaths) {
+        this.lostPaths = lostPaths;
         this.parent = parent;
         this.mirror = parent.getMirror();
         this.waiters = new FlowWaiters(vertx);
@@ -70,12 +74,13 @@ public final class FlowQueries {
     public void bindOperations(ApiRouter router) {
         router.bindOperation("getFlow", this::getFlow);
         router.bindOperation("listFlows", this::listFlows);
+        router.bindOperation("countFlows", this::countFlows);
         router.bindOperation("exportFlows", this::exportFlows);
         router.bindOperation("getFlowHistory", this::getFlowHistory);
     }
 
     private Future<?> getFlow(ApiRequest request) {
-        String id = request.getPathId("id");
+        String id = request.getPathFlowId("id");
         long waitMs = parseWaitMs(Objects.requireNonNullElse(request.findParameter("wait"), "0s"));
         boolean includeDeleted = request.getFlagParameter("include_deleted");
         return parent.awaitCurrentMirror()
@@ -94,9 +99,10 @@ public final class FlowQueries {
 
     /** A wait that times out may have missed its event, because the parent was lost or the mirror is being copied again. */
     private Future<Void> awaitResolution(String id, long waitMs) {
-        return waiters.awaitChange(id, changed -> changed.getState() != FlowState.PENDING, waitMs)
+        return waiters.awaitChange(
+                        Receivers.getRequestId(id), changed -> isResolved(FlowView.findPart(changed, id)), waitMs)
                 .compose(unused -> {
-                    FlowRecord flow = mirror.findFlow(id);
+                    FlowRecord flow = findFlow(id);
                     return flow == null || flow.getState() == FlowState.PENDING
                             ? parent.awaitCurrentMirror()
                             : Future.succeededFuture();
@@ -108,7 +114,8 @@ public final class FlowQueries {
         String cursor = Objects.requireNonNullElse(request.findParameter("cursor"), "");
         return parent.awaitCurrentMirror().compose(unused -> {
             InventoryIndex inventory = parent.getInventory();
-            List<FlowRecord> flows = mirror.listFlows(cursor, FlowFilter.parseFilter(request, inventory), limit + 1);
+            List<FlowRecord> flows =
+                    mirror.listFlows(cursor, FlowFilter.parseFilter(request, inventory, lostPaths), limit + 1);
             String nextCursor =
                     flows.size() > limit ? flows.get(limit - 1).getSpec().getId() : null;
             long sequence = mirror.getSequence();
@@ -122,12 +129,23 @@ public final class FlowQueries {
         });
     }
 
+    private Future<?> countFlows(ApiRequest request) {
+        return parent.awaitCurrentMirror().compose(unused -> {
+            Predicate<FlowRecord> filter = FlowFilter.parseFilter(request, parent.getInventory(), lostPaths);
+            return request.sendJson(
+                    200,
+                    Map.of(
+                            "count",
+                            mirror.listFlows("", filter, Integer.MAX_VALUE).size()));
+        });
+    }
+
     /** Pages would lack a flow that is put again under an earlier ID between two of them. */
     private Future<?> exportFlows(ApiRequest request) {
         request.requireResponseCapacity();
         return parent.awaitCurrentMirror().compose(unused -> {
             // Importing a pending delete would revive the flow.
-            Predicate<FlowRecord> filter = FlowFilter.parseFilter(request, parent.getInventory())
+            Predicate<FlowRecord> filter = FlowFilter.parseFilter(request, parent.getInventory(), lostPaths)
                     .and(flow -> !flow.getDeleteRequested() || flow.getState() == FlowState.DELETED);
             List<FlowRecord> flows = mirror.listFlows("", filter, Integer.MAX_VALUE);
             long sequence = mirror.getSequence();
@@ -137,7 +155,7 @@ public final class FlowQueries {
     }
 
     private Future<?> getFlowHistory(ApiRequest request) {
-        String id = request.getPathId("id");
+        String id = request.getPathFlowId("id");
         return parent.awaitCurrentMirror()
                 .compose(unused -> Futures.collectLists(
                         FlowMirror.listParts(requireFlow(id)), part -> fetchHistory(request, part.getSpec())))
@@ -180,8 +198,16 @@ public final class FlowQueries {
                 paths);
     }
 
+    private static boolean isResolved(@Nullable FlowRecord flow) {
+        return flow == null || flow.getState() != FlowState.PENDING;
+    }
+
+    private @Nullable FlowRecord findFlow(String id) {
+        return FlowView.findPart(mirror.findFlow(Receivers.getRequestId(id)), id);
+    }
+
     private FlowRecord requireFlow(String id) {
-        FlowRecord flow = mirror.findFlow(id);
+        FlowRecord flow = findFlow(id);
         if (flow == null) {
             throw ProblemException.forField(404, "id", id, "no such flow");
         }

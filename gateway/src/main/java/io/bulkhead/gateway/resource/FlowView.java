@@ -7,6 +7,7 @@ import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.QueueModel;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
@@ -53,9 +54,9 @@ record FlowView(
             @Nullable Integer measuredLatencyUs,
             List<String> sharedSrlgs,
             List<Path> paths) {
-        Receiver(FlowView flow) {
+        Receiver(String destination, FlowView flow) {
             this(
-                    flow.spec.getDestination(),
+                    destination,
                     flow.state,
                     flow.reason,
                     flow.detail,
@@ -105,7 +106,7 @@ record FlowView(
         return new FlowView(
                 spec.getId(),
                 flow.getRevision(),
-                spec,
+                Receivers.toRequest(spec),
                 flow.getState(),
                 flow.getDeleteRequested(),
                 reason,
@@ -124,7 +125,7 @@ record FlowView(
                 listConfirmingChildren(flow, inventory),
                 Path.listPaths(spec, flow.getPathsList(), inventory),
                 flow.getReceiversList().stream()
-                        .map(receiver -> new Receiver(create(receiver, inventory)))
+                        .map(receiver -> new Receiver(receiver.getSpec().getDestination(), create(receiver, inventory)))
                         .toList(),
                 flow.getChangedAtMs());
     }
@@ -162,6 +163,16 @@ record FlowView(
                         .map(inventory::getEndpointDomainId)
                         .distinct()
                         .toList();
+    }
+
+    /** Returns the record of a request's {@code flowId}: {@code request} itself, that of one receiver, or null. */
+    static @Nullable FlowRecord findPart(@Nullable FlowRecord request, String flowId) {
+        return request == null || !Receivers.isReceiverId(flowId)
+                ? request
+                : request.getReceiversList().stream()
+                        .filter(part -> part.getSpec().getId().equals(flowId))
+                        .findFirst()
+                        .orElse(null);
     }
 
     /** Returns null unless {@code flow} is that of one of a request's {@code destinations}. */

@@ -1,6 +1,7 @@
 package io.bulkhead.gateway.resource;
 
 import io.bulkhead.deployment.MetricsAccess;
+import io.bulkhead.gateway.alarm.FlowConditions;
 import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.ProblemException;
@@ -8,7 +9,9 @@ import io.bulkhead.gateway.parent.FlowHealths;
 import io.bulkhead.gateway.parent.FlowMirror;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.EnumNames;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.transport.Credentials;
 import io.netty.util.NetUtil;
@@ -29,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Probes and metrics. They need no token, and name no flow, domain or user. */
@@ -45,6 +49,8 @@ public final class MonitoringResource {
     public MonitoringResource(
             ParentLink parent,
             EventStreams events,
+            Supplier<List<Alarm>> flowConditions,
+            Supplier<List<Alarm>> faults,
             Credentials credentials,
             PrometheusRegistry registry,
             boolean publicMetrics) {
@@ -79,6 +85,30 @@ public final class MonitoringResource {
                 .labelNames("health")
                 .callback(callback -> FlowHealths.LEVELS.forEach(
                         level -> callback.call(countFlows(level), EnumNames.formatName(level))))
+                .register(registry);
+        addFlowGauge("bulkhead_gateway_flows_down", FlowConditions.DOWN, flowConditions);
+        addFlowGauge("bulkhead_gateway_flows_unprotected", FlowConditions.UNPROTECTED, flowConditions);
+        addGauge(
+                "bulkhead_gateway_faults",
+                "Exports and availability records that fail on this gateway",
+                () -> faults.get().size());
+    }
+
+    private void addFlowGauge(String name, String kind, Supplier<List<Alarm>> conditionSupplier) {
+        GaugeWithCallback.builder()
+                .name(name)
+                .help("Flows that count for the alarm " + kind + "; absent while the parent does not answer")
+                .labelNames("priority")
+                .callback(callback -> {
+                    int[] counts = new int[FlowSpecs.MAX_PRIORITY + 1];
+                    conditionSupplier.get().stream()
+                            .filter(condition -> condition.getKind().equals(kind))
+                            .forEach(condition -> counts[FlowConditions.parsePriority(condition.getSubject())] =
+                                    condition.getElementCount());
+                    for (int priority = 0; isMirrorCurrent && priority < counts.length; priority++) {
+                        callback.call(counts[priority], Integer.toString(priority));
+                    }
+                })
                 .register(registry);
     }
 

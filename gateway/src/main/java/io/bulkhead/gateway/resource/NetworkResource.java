@@ -37,7 +37,8 @@ public final class NetworkResource {
             LinkCounts boundaryLinks,
             int activeUpdateCount,
             int routeCount,
-            int alarmCount) {}
+            int alarmCount,
+            int lostPathFlowCount) {}
 
     private record FlowCounts(int pending, int installed, int refused) {}
 
@@ -53,8 +54,10 @@ public final class NetworkResource {
 
     private final ParentLink parent;
     private final ChangeSender sender;
+    private final LostPaths lostPaths;
 
-    public NetworkResource(ParentLink parent, ChangeSender sender) {
+    public NetworkResource(ParentLink parent, ChangeSender sender, LostPaths lostPaths) {
+        this.lostPaths = lostPaths;
         this.parent = parent;
         this.sender = sender;
     }
@@ -159,6 +162,7 @@ public final class NetworkResource {
                         frequency(linkStates, LinkStatus.State.UNCONFIRMED)),
                 overview.getActiveUpdateCount(),
                 overview.getRouteCount(),
-                overview.getAlarmsCount());
+                overview.getAlarmsCount(),
+                lostPaths.countFlows());
     }
 }

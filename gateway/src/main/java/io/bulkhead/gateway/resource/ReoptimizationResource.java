@@ -6,7 +6,7 @@ import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.ChangeSender;
 import io.bulkhead.gateway.http.RequestObject;
 import io.bulkhead.gateway.parent.ParentLink;
-import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.OperationCommand;
 import io.bulkhead.protocol.OperationQuery;
@@ -20,13 +20,15 @@ import java.util.List;
 public final class ReoptimizationResource {
     private static final int MAX_NAMED_FLOW_COUNT = 5_000;
 
-    private record Progress(int remainingCount, int movedCount, int unchangedCount, int skippedCount, long term) {
+    private record Progress(
+            int remainingCount, int movedCount, int unchangedCount, int skippedCount, int blockedCount, long term) {
         Progress(ReoptimizationProgress progress, long term) {
             this(
                     progress.getRemainingCount(),
                     progress.getMovedCount(),
                     progress.getUnchangedCount(),
                     progress.getSkippedCount(),
+                    progress.getBlockedCount(),
                     term);
         }
     }
@@ -74,7 +76,7 @@ public final class ReoptimizationResource {
             throw body.createError("flows", "must be an array of 1 to " + MAX_NAMED_FLOW_COUNT + " flow IDs");
         }
         return ids.valueStream()
-                .map(id -> FlowSpecs.validateId("flows", id.asText()))
+                .map(id -> Receivers.validateFlowId("flows", id.asText()))
                 .toList();
     }
 

@@ -36,12 +36,17 @@ public final class SwitchoverResource {
     }
 
     private Future<?> switchOverFlow(ApiRequest request) {
-        String id = request.getPathId("id");
+        String pathId = request.getPathFlowId("id");
+        String id = Receivers.getRequestId(pathId);
         String receiver = request.findParameter("destination");
-        String flowId = receiver == null ? id : Receivers.getFlowId(id, FlowSpecs.validateId("destination", receiver));
+        if (receiver != null && Receivers.isReceiverId(pathId)) {
+            throw new InvalidFieldException("destination", receiver, "must be absent if the id names a receiver");
+        }
+        String flowId =
+                receiver == null ? pathId : Receivers.getFlowId(id, FlowSpecs.validateId("destination", receiver));
         return parent.awaitCurrentMirror().compose(unused -> {
             FlowRecord flow = parent.getMirror().findFlow(id);
-            if (flow != null && receiver == null && flow.getReceiversCount() > 0) {
+            if (flow != null && flowId.equals(id) && flow.getReceiversCount() > 0) {
                 throw new InvalidFieldException("destination", "", "is required for a flow with destinations");
             }
             return switchOverFlow(request, id, flowId);

@@ -60,7 +60,7 @@ public final class TraceResource {
     }
 
     private Future<?> traceFlow(ApiRequest request) {
-        String id = request.getPathId("id");
+        String id = request.getPathFlowId("id");
         return parent.awaitCurrentMirror()
                 .compose(unused -> Futures.collectResults(listFlows(id), flow -> traceFlow(request, flow)))
                 .map(traces -> new Trace(
@@ -74,11 +74,11 @@ public final class TraceResource {
     }
 
     private List<FlowSpec> listFlows(String id) {
-        FlowRecord flow = parent.getMirror().findFlow(id);
+        FlowRecord flow = FlowView.findPart(parent.getMirror().findFlow(Receivers.getRequestId(id)), id);
         if (flow == null) {
             throw ProblemException.forField(404, "id", id, "is not a known flow");
         }
-        return Receivers.listFlows(flow.getSpec());
+        return Receivers.isReceiverId(id) ? List.of(flow.getSpec()) : Receivers.listFlows(flow.getSpec());
     }
 
     private Future<Trace> traceFlow(ApiRequest request, FlowSpec flow) {

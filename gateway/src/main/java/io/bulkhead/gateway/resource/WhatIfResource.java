@@ -51,7 +51,10 @@ public final class WhatIfResource {
 
     private Future<?> tryFlow(ApiRequest request) {
         FlowSpec spec = FlowChanges.parseSpec(request.getPathId("id"), request.parseBody());
-        return sender.queueQuery(request, OperationQuery.newBuilder().setPlaceFlow(spec))
+        return sender.queueQuery(
+                        request,
+                        OperationQuery.newBuilder()
+                                .setPlaceFlow(spec.toBuilder().clearDescription()))
                 .compose(reply -> request.sendJson(200, describePlacement(spec, reply.getPlacement())));
     }
 

@@ -1,18 +1,32 @@
-import { createElement, createHint, createStateLabel, describeAlarm, formatTime, updateChildren } from "./dom.js";
+import {
+  createElement,
+  createHint,
+  createLink,
+  createStateLabel,
+  describeAlarm,
+  findFlowFilter,
+  formatTime,
+  updateChildren,
+} from "./dom.js";
 import { FORMS } from "./forms.js";
 
-/** The active alarms, newest first. While the pointer is over the list, no row takes the position of another. */
+const SEVERITIES = ["critical", "major", "minor", "warning"];
+
+/** The active alarms by severity, and then newest first. While the pointer is over the list, no row takes the position of another. */
 export class AlarmList {
   #list = document.getElementById("alarms");
   #createFormButton;
+  #onFilter;
   #shownAlarms = [];
 
-  constructor(createFormButton) {
+  constructor(createFormButton, onFilter) {
+    this.#onFilter = onFilter;
     this.#createFormButton = createFormButton;
   }
 
   showAlarms(alarms) {
-    this.#shownAlarms = this.#list.matches(":hover") ? this.#keepOrder(alarms) : alarms;
+    const sorted = alarms.toSorted((a, b) => SEVERITIES.indexOf(a.severity) - SEVERITIES.indexOf(b.severity));
+    this.#shownAlarms = this.#list.matches(":hover") ? this.#keepOrder(sorted) : sorted;
     const items = this.#shownAlarms.map((alarm) => this.#createItem(alarm));
     updateChildren(this.#list, items.length > 0 ? items : [createHint("None.")]);
   }
@@ -25,11 +39,13 @@ export class AlarmList {
   }
 
   #createItem(alarm) {
+    const filter = findFlowFilter(alarm);
     return createElement(
       "li",
       { id: `alarm-${alarm.id}` },
       alarm.state === "raised" && this.#createFormButton(FORMS.acknowledge, { alarm }),
       ...describeAlarm(alarm),
+      filter && createLink("List the flows", () => this.#onFilter(filter)),
       createElement(
         "div",
         { className: "hint" },

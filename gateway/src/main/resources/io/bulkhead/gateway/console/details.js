@@ -1,25 +1,26 @@
 import { callApi, getJson, requireById } from "./api.js";
 import {
+  createButtonRow,
   createDefinitions,
   createElement,
   createHealthLabel,
   createHint,
+  createLink,
+  createList,
   createStateLabel,
   formatCount,
   formatLatency,
   formatPath,
   formatTime,
 } from "./dom.js";
+import { listFormValues } from "./flow-form.js";
 import { fetchDomain, FORMS, getDrainPath } from "./forms.js";
+import { describeAvailability, describeWhatIf } from "./reports.js";
 
 const MAX_LISTED_FLOW_COUNT = 100;
 
-const createButtonRow = (...buttons) => createElement("div", { className: "buttons" }, ...buttons);
-const createList = (title, items) =>
-  items.length > 0 ? [createElement("h3", {}, title), createElement("ul", {}, ...items)] : [];
-
 /** Returns null if `element` has no drain. */
-async function fetchDrain(element) {
+export async function fetchDrain(element) {
   try {
     return await callApi("GET", getDrainPath(element));
   } catch (failure) {
@@ -62,11 +63,12 @@ function describeReceiver(id, receiver, createFormButton) {
   return createElement("li", {}, `${destination}: `, ...labels, createHint(outcome), ...buttons);
 }
 
-async function describeFlow(id, topology, createFormButton) {
+async function describeFlow({ id }, { createFormButton }) {
   const path = `/v1/flows/${encodeURIComponent(id)}`;
   const [flow, history] = await Promise.all([getJson(path, { include_deleted: true }), getJson(`${path}/history`)]);
   const { spec } = flow;
   const definitions = createDefinitions([
+    ["Description", spec.description ?? ""],
     ["State", createStateLabel(flow.state)],
     ["Revision", `${flow.revision}${flow.delete_requested ? " (a delete)" : ""}`],
     ["Health", createHealthLabel(flow)],
@@ -82,6 +84,7 @@ async function describeFlow(id, topology, createFormButton) {
     ["Diversity", spec.diversity.join(", ")],
     ["Protection", spec.protection ?? ""],
     ["Pinned", spec.pinned ? "yes" : ""],
+    ["Preemptible", spec.preemptible ? "yes" : ""],
     ["Excludes", spec.exclude_domains.join(", ")],
     ["Diversity group", spec.diversity_group ?? ""],
     ["Bidirectional", spec.bidirectional ? "yes" : ""],
@@ -93,6 +96,8 @@ async function describeFlow(id, topology, createFormButton) {
     content: [
       definitions,
       createButtonRow(
+        canDelete && createFormButton(FORMS.editFlow, listFormValues(flow)),
+        createFormButton(FORMS.availability, { id }),
         canDelete && flow.paths[1]?.role === "standby" && createFormButton(FORMS.switchOver, { id }),
         canDelete && createFormButton(FORMS.deleteFlow, { id, revision: flow.revision }),
       ),
@@ -102,7 +107,10 @@ async function describeFlow(id, topology, createFormButton) {
   };
 }
 
-async function describeDomain(id, topology, createFormButton) {
+const createMaintenanceButtons = (element, createFormButton) =>
+  [FORMS.whatIf, FORMS.drain].map((form) => createFormButton(form, element));
+
+async function describeDomain({ id }, { createFormButton }) {
   const domain = await fetchDomain(id);
   const evidence = domain.evidence.map(({ kind, detail, observed_at_ms: timeMs }) =>
     createElement("li", {}, `${kind}, ${formatTime(timeMs)}`, createHint(detail)),
@@ -117,13 +125,14 @@ async function describeDomain(id, topology, createFormButton) {
         domain.state !== "quarantined" && createFormButton(FORMS.quarantine, { domain: id }),
         ["suspect", "quarantined"].includes(domain.state) &&
           createFormButton(FORMS.release, { domain: id, shownDomain: domain }),
+        ...createMaintenanceButtons({ kind: "domain", id }, createFormButton),
       ),
       ...createList("Evidence", evidence),
     ],
   };
 }
 
-async function describeLink(id, topology, createFormButton) {
+async function describeLink({ id }, { topology, createFormButton, select }) {
   const link = requireById(topology.boundary_links, id);
   const formatLoad = (from, to) =>
     `${Math.round((100 * from.reserved_kbps) / link.reservable_kbps)}% from ${from.domain} to ${to.domain}`;
@@ -133,12 +142,29 @@ async function describeLink(id, topology, createFormButton) {
     ["Capacity", `${formatCount(link.capacity_kbps / 1000)} Mbit/s`],
     ["Reservable", `${formatCount(link.reservable_kbps / 1000)} Mbit/s`],
     ["Reserved", `${formatLoad(link.a, link.b)}; ${formatLoad(link.b, link.a)}`],
-    ["SRLGs", link.srlgs.join(", ")],
   ]);
-  return { content: [definitions, createButtonRow(createFormButton(FORMS.drain, { kind: "link", id }))] };
+  const srlgs = link.srlgs.map((srlg) => createElement("li", {}, createLink(srlg, () => select({ kind: "srlg", id: srlg }))));
+  const buttons = createMaintenanceButtons({ kind: "link", id }, createFormButton);
+  return { content: [definitions, createButtonRow(...buttons), ...createList("SRLGs", srlgs)] };
 }
 
-async function describeDrain(id, topology, createFormButton, { element }) {
+async function describeSrlg({ id }, { topology, createFormButton, select }) {
+  const drain = await fetchDrain({ kind: "srlg", id });
+  const links = topology.boundary_links
+    .filter((link) => link.srlgs.includes(id))
+    .map((link) =>
+      createElement("li", {}, createLink(link.id, () => select({ kind: "link", id: link.id })), ", ", createStateLabel(link.state)),
+    );
+  return {
+    content: [
+      createDefinitions([["Drain", drain ? createStateLabel(drain.state) : "none"]]),
+      createButtonRow(...createMaintenanceButtons({ kind: "srlg", id }, createFormButton)),
+      ...createList("Boundary links", links),
+    ],
+  };
+}
+
+async function describeDrain({ id, element }, { topology, createFormButton }) {
   const candidates = element.domain ? [] : ({ link: topology.boundary_links, domain: topology.domains }[element.kind] ?? []);
   const known = candidates.find((candidate) => candidate.id === id);
   const status = await fetchDrain(element);
@@ -180,6 +206,9 @@ const KINDS = {
   flow: { title: "Flow", describe: describeFlow },
   domain: { title: "Domain", describe: describeDomain },
   link: { title: "Boundary link", describe: describeLink },
+  srlg: { title: "SRLG", describe: describeSrlg },
+  whatIf: { title: "What-if for", describe: describeWhatIf },
+  availability: { title: "Availability of", describe: describeAvailability },
 };
 
 const createTitle = (selection) => createElement("h2", {}, `${KINDS[selection.kind].title} ${selection.id}`);
@@ -209,15 +238,18 @@ export const describeFailure = (selection, failure) => [
   createHint(failure.message),
 ];
 
-/** Returns the `content` of the details panel, and the `paths` to draw on the map. */
-export async function describeSelection(selection, topology, createFormButton) {
+/**
+ * Returns the `content` of the details panel, the `paths` to draw on the map, and the element that is `highlighted` there.
+ * `context` has the `topology`, and the functions `createFormButton` and `select`.
+ */
+export async function describeSelection(selection, context) {
   if (!selection) {
     return { content: describeEmptySelection() };
   }
   const { describe } = KINDS[selection.kind];
   try {
-    const { content, paths } = await describe(selection.id, topology, createFormButton, selection);
-    return { content: [createTitle(selection), ...content], paths };
+    const { content, ...drawing } = await describe(selection, context);
+    return { content: [createTitle(selection), ...content], ...drawing };
   } catch (failure) {
     // That the element no longer exists is a current answer.
     if (failure.status !== 404) {

@@ -1,24 +1,25 @@
 import { getJson } from "./api.js";
-import { createElement, createHealthLabel, createStateLabel, formatPath } from "./dom.js";
-import { TabulatorFull as Tabulator } from "./tabulator.js";
+import { createElement, createHealthLabel, createHint, createStateLabel, formatCount, formatPath, updateChildren } from "./dom.js";
 
 const PAGE_SIZE = 100;
 
-// Tabulator's default formatter escapes markup, and the others return elements.
-const COLUMNS = [
-  { title: "ID", field: "id", widthGrow: 1.5 },
-  { title: "State", field: "state", width: 85, formatter: (cell) => createStateLabel(cell.getValue()) },
-  { title: "Health", field: "health", widthGrow: 2, formatter: (cell) => createHealthLabel(cell.getData()) },
-  { title: "Source", field: "spec.source", widthGrow: 1.5 },
-  { title: "Destination", field: "spec.destination", widthGrow: 1.5, formatter: formatDestinations },
-  { title: "kbit/s", field: "spec.bandwidth_kbps", width: 70, hozAlign: "right" },
-  { title: "Priority", field: "spec.priority", width: 75, hozAlign: "right" },
-  { title: "Active path, or reason", field: "summary", widthGrow: 5 },
-];
+/** A count makes the gateway scan all flows. */
+const COUNT_INTERVAL_MS = 5000;
 
-function formatDestinations(cell) {
-  return document.createTextNode(cell.getValue() ?? cell.getData().spec.destinations.join(", "));
-}
+/** A narrow screen omits the `optional` columns. */
+const COLUMNS = [
+  { title: "ID", className: "id", describe: ({ id, spec }) => [createElement("div", {}, id), createHint(spec.description ?? "")] },
+  { title: "State", className: "optional", describe: (flow) => [createStateLabel(flow.state)] },
+  { title: "Health", className: "health", describe: (flow) => [createHealthLabel(flow)] },
+  {
+    title: "Source › destination",
+    className: "optional",
+    describe: ({ spec }) => [`${spec.source} › ${spec.destination ?? spec.destinations.join(", ")}`],
+  },
+  { title: "kbit/s", className: "number optional", describe: ({ spec }) => [formatCount(spec.bandwidth_kbps)] },
+  { title: "Priority", className: "number optional", describe: ({ spec }) => [`${spec.priority}`] },
+  { title: "Active path, or reason", className: "summary", describe: (flow) => [summarizeFlow(flow)] },
+];
 
 function summarizeFlow(flow) {
   if (flow.receivers.length > 0) {
@@ -38,27 +39,25 @@ export class FlowTable {
   #scopeButton = document.getElementById("flow-scope");
   #previousButton = document.getElementById("previous-page");
   #nextButton = document.getElementById("next-page");
-  #placeholder = createElement("div", { className: "tabulator-placeholder-contents" }, "Loading…");
-  #table;
-  #isBuilt;
+  #countLabel = document.getElementById("flow-count");
+  #body = document.querySelector("#flows tbody");
+  #placeholder = document.querySelector("#flows p");
+  #onSelect;
+  #selectedId = null;
   #cursors = [""];
   #nextCursor = null;
   #scope = {};
   #requestCount = 0;
-  #shownJson = "";
+  #lastCount = null;
   #hasRowsOfEarlierQuery = false;
 
   /** `onQueryChanged` must lead to a call of `refreshRows`. */
   constructor(onSelect, onQueryChanged) {
-    this.#table = new Tabulator("#flows", {
-      columns: COLUMNS,
-      columnDefaults: { headerSort: false },
-      layout: "fitColumns",
-      height: "100%",
-      placeholder: this.#placeholder,
-    });
-    this.#isBuilt = new Promise((resolve) => this.#table.on("tableBuilt", resolve));
-    this.#table.on("rowClick", (event, row) => onSelect({ kind: "flow", id: row.getData().id }));
+    this.#onSelect = onSelect;
+    document
+      .querySelector("#flows thead tr")
+      .append(...COLUMNS.map(({ title, className }) => createElement("th", { className }, title)));
+    this.#body.onkeydown = (event) => this.#handleKey(event);
 
     const showPage = (cursors) => {
       this.#cursors = cursors;
@@ -74,21 +73,39 @@ export class FlowTable {
     this.#scopeButton.onclick = () => this.setScope(null);
   }
 
-  /** Lists only the flows of a domain or link, or all flows for null. */
-  setScope(selection) {
+  /**
+   * Lists only the flows of a domain, link or SRLG, or all flows for null. No flow has a path on an element that is down,
+   * so `isDown` lists those that had one.
+   */
+  setScope(selection, isDown) {
     this.#scope = selection ? { [selection.kind]: selection.id } : {};
     this.#scopeButton.hidden = !selection;
-    this.#scopeButton.textContent = selection ? `${selection.kind} ${selection.id} ×` : "";
+    this.#scopeButton.textContent = selection ? `${selection.kind} ${selection.id}${selection.kind === "srlg" ? ", between domains" : ""} ×` : "";
+    if (isDown !== undefined) {
+      this.#filterForm.elements.paths.checked = isDown;
+    }
     this.#filterForm.oninput();
   }
 
+  /** Replaces all filters by `values`, whose keys are parameters of the listing. */
+  setFilter({ paths, ...values }) {
+    this.#filterForm.reset();
+    Object.entries(values).forEach(([name, value]) => (this.#filterForm.elements[name].value = value));
+    this.setScope(null, Boolean(paths));
+    this.#filterForm.scrollIntoView({ block: "nearest" });
+  }
+
+  showSelection(selection) {
+    this.#selectedId = selection?.kind === "flow" ? selection.id : null;
+    [...this.#body.rows].forEach((row) => row.classList.toggle("selected", row.dataset.key === this.#selectedId));
+  }
+
   /** Follows a refresh that failed or is late. Rows that need not match the filter are removed. */
-  async markStale() {
-    await this.#isBuilt;
+  markStale() {
     this.#placeholder.textContent = "The flows are unknown.";
+    this.#countLabel.textContent = "";
     if (this.#hasRowsOfEarlierQuery) {
-      this.#shownJson = "";
-      await this.#table.replaceData([]);
+      this.#showRows([]);
     }
   }
 
@@ -96,15 +113,13 @@ export class FlowTable {
     const requestNumber = ++this.#requestCount;
     const filter = Object.fromEntries(new FormData(this.#filterForm));
     const scope = this.#scope;
+    const parameters = { ...filter, ...scope, search: filter.search.trim() };
     let page;
+    let count;
     try {
-      page = await getJson("/v1/flows", {
-        ...filter,
-        ...scope,
-        search: filter.search.trim(),
-        cursor: this.#cursors.at(-1),
-        limit: PAGE_SIZE,
-      });
+      page = await getJson("/v1/flows", { ...parameters, cursor: this.#cursors.at(-1), limit: PAGE_SIZE });
+      const isOnlyPage = page.next_cursor === null && this.#cursors.length <= 1;
+      count = isOnlyPage ? page.flows.length : await this.#fetchCount(parameters);
     } catch (failure) {
       // Paths name neither a domain inside a region nor an element that has been removed.
       if (failure.status !== 400 || !(failure.field in scope)) {
@@ -115,7 +130,6 @@ export class FlowTable {
       }
       return;
     }
-    await this.#isBuilt;
     if (requestNumber !== this.#requestCount) {
       return;
     }
@@ -124,10 +138,51 @@ export class FlowTable {
     this.#nextCursor = page.next_cursor;
     this.#nextButton.disabled = page.next_cursor === null;
     this.#previousButton.disabled = this.#cursors.length <= 1;
-    const json = JSON.stringify(page.flows);
-    if (json !== this.#shownJson) {
-      this.#shownJson = json;
-      await this.#table.replaceData(page.flows.map((flow) => ({ ...flow, summary: summarizeFlow(flow) })));
+    this.#countLabel.textContent = `${formatCount(count)} ${count === 1 ? "flow" : "flows"}`;
+    this.#showRows(page.flows);
+  }
+
+  async #fetchCount(parameters) {
+    const query = JSON.stringify(parameters);
+    if (this.#lastCount?.query === query && performance.now() - this.#lastCount.timeMs < COUNT_INTERVAL_MS) {
+      return this.#lastCount.count;
+    }
+    const { count } = await getJson("/v1/flows:count", parameters);
+    this.#lastCount = { query, count, timeMs: performance.now() };
+    return count;
+  }
+
+  #showRows(flows) {
+    this.#placeholder.hidden = flows.length > 0;
+    updateChildren(this.#body, flows.map((flow, index) => this.#createRow(flow, index)));
+  }
+
+  /** Tab reaches only the first row, and the arrow keys the others. */
+  #createRow(flow, index) {
+    const row = createElement(
+      "tr",
+      {
+        className: `${flow.health}${flow.id === this.#selectedId ? " selected" : ""}`,
+        tabIndex: index === 0 ? 0 : -1,
+        onclick: () => this.#onSelect({ kind: "flow", id: flow.id }),
+      },
+      ...COLUMNS.map(({ className, describe }) => createElement("td", { className }, ...describe(flow))),
+    );
+    row.dataset.key = flow.id;
+    return row;
+  }
+
+  #handleKey(event) {
+    const row = event.target;
+    const action = {
+      ArrowDown: () => row.nextElementSibling?.focus(),
+      ArrowUp: () => row.previousElementSibling?.focus(),
+      Enter: () => row.click(),
+      " ": () => row.click(),
+    }[event.key];
+    if (action) {
+      event.preventDefault();
+      action();
     }
   }
 }

@@ -1,27 +1,27 @@
-import { callApi, getJson, requireById } from "./api.js";
-import { createElement, createHint, describeAlarm } from "./dom.js";
+import { callApi, downloadFile, getJson, requireById } from "./api.js";
+import { describeAlarm } from "./dom.js";
+import { createSpec, FLOW_FIELDS } from "./flow-form.js";
 
-const splitList = (text) => text.split(/[\s,|]+/).filter(Boolean);
 const getFlowPath = (id) => `/v1/flows/${encodeURIComponent(id)}`;
 const getQuarantinePath = (domain) => `/v1/domains/${encodeURIComponent(domain)}/quarantine`;
 
-const createIntegerInput = (min, max) => ({ type: "number", min, max, parse: (text) => (text ? Number(text) : undefined) });
-const OPTIONAL_IP_INPUT = { parse: (text) => text || undefined, protocols: ["udp", "tcp", "icmp", "any", "number"] };
+const listDomains = async () => (await getJson("/v1/domains")).domains.map(({ id, kind }) => [id, kind]);
 
-/** Returns the request for the values of the flow form. */
-function createSpec({ protocol, protocol_number: protocolNumber, ...values }) {
-  const spec = protocol === "ethernet" ? { ethernet: {} } : { protocol: protocolNumber ?? protocol };
-  for (const [name, value] of Object.entries(values)) {
-    const [field, member] = name.split(".");
-    (member ? spec[field] : spec)[member ?? field] = value;
-  }
-  return spec;
+async function listElements() {
+  const { domains, boundary_links: links } = await getJson("/v1/topology");
+  const srlgs = new Set(links.flatMap((link) => link.srlgs));
+  return [...links.map(({ id }) => [id, "link"]), ...[...srlgs].map((id) => [id, "srlg"]), ...domains.map(({ id }) => [id, "domain"])];
 }
 
 const ELEMENT_FIELDS = [
   { name: "kind", label: "Kind", options: ["link", "switch", "srlg", "domain"] },
-  { name: "id", label: "ID", required: true },
-  { name: "domain", label: "In domain", placeholder: "only for an interior element" },
+  { name: "id", label: "ID", required: true, suggest: listElements },
+  { name: "domain", label: "In domain", placeholder: "only for an interior element", suggest: listDomains },
+];
+
+const PERIOD_FIELDS = [
+  { name: "from", label: "From (UTC)", type: "date" },
+  { name: "to", label: "Before (UTC)", type: "date" },
 ];
 
 export function getDrainPath({ kind, id, domain }) {
@@ -32,50 +32,59 @@ export function getDrainPath({ kind, id, domain }) {
 export const fetchDomain = async (id) => requireById((await getJson("/v1/domains")).domains, id);
 
 /**
- * The console's forms. A field has the attributes of its input, `parse` if its value is not text, and `protocols` if
- * it applies only to some. `submit` gets the
- * values by name and a function like `callApi`, and may return what to select next, or null for nothing. `check` may throw
- * to keep the request from being sent. `describe` returns elements that show what it applies to. `conflictMessage` explains a 412. A form with `isInHeader` has a button in the header.
+ * The console's forms. A field has the attributes of its input, `parse` if its value is not text, `protocols` if it applies
+ * only to some, and `suggest` to list [value, label] pairs. `submit` gets the values by name and a function like `callApi`,
+ * and may return what to select next, or null for nothing. `check` may throw to keep the request from being sent.
+ * `describe` returns elements that show what it applies to. `conflictMessage` explains a 412. A form with `isInHeader` has a
+ * button in the header, and one with `isQuery` changes nothing.
  */
 export const FORMS = {
   requestFlow: {
     title: "Request flow",
     isInHeader: true,
-    fields: [
-      { name: "id", label: "ID", required: true },
-      { name: "source", label: "Source", required: true, placeholder: "endpoint" },
-      { name: "destination", label: "Destination", required: true, placeholder: "endpoint, or a stream's receivers" },
-      { name: "protocol", label: "Protocol", options: ["udp", "tcp", "icmp", "any", "number", "ethernet"] },
-      { name: "protocol_number", label: "Protocol number", ...createIntegerInput(0, 255), required: true, protocols: ["number"] },
-      { name: "port", label: "Port", ...createIntegerInput(1, 65535), required: true, protocols: ["udp", "tcp"] },
-      { name: "ethernet.destination_mac", label: "Destination MAC", required: true, protocols: ["ethernet"] },
-      { name: "ethernet.ether_type", label: "EtherType", value: "0x88b8", required: true, protocols: ["ethernet"] },
-      { name: "ethernet.vlan_id", label: "VLAN", placeholder: "untagged", ...createIntegerInput(0, 4094), protocols: ["ethernet"] },
-      { name: "ethernet.pcp", label: "Priority in the tag", ...createIntegerInput(0, 7), protocols: ["ethernet"] },
-      { name: "bandwidth_kbps", label: "Bandwidth (kbit/s)", type: "number", min: 1, required: true, parse: Number },
-      { name: "max_latency_us", label: "Max latency (µs)", type: "number", min: 1, required: true, parse: Number },
-      { name: "source_prefix", label: "Source prefix", placeholder: "all of the source", ...OPTIONAL_IP_INPUT },
-      { name: "destination_prefix", label: "Destination prefix", placeholder: "all of the destination", ...OPTIONAL_IP_INPUT },
-      { name: "group_ip", label: "Multicast group", ...OPTIONAL_IP_INPUT },
-      { name: "allow_fragments", label: "Allow fragments", type: "checkbox", protocols: ["udp", "tcp"] },
-      { name: "priority", label: "Priority", type: "number", min: 0, max: 7, value: 0, parse: Number },
-      { name: "diversity", label: "Diversity", placeholder: "link, node, srlg, domain", parse: splitList },
-      { name: "protection", label: "Protection", options: ["restoration", "one_plus_one"] },
-      { name: "exclude_domains", label: "Excluded domains", parse: splitList },
-      { name: "diversity_group", label: "Diversity group" },
-      { name: "bidirectional", label: "Bidirectional", type: "checkbox" },
-      { name: "pinned", label: "Pinned", type: "checkbox" },
-    ],
+    fields: [{ name: "id", label: "ID", required: true }, ...FLOW_FIELDS],
     conflictMessage: "A flow with this ID already exists.",
     async submit(values, sendChange) {
-      const spec = createSpec(values);
-      const destinations = splitList(spec.destination);
-      if (destinations.length > 1) {
-        Object.assign(spec, { destination: undefined, destinations });
-      }
-      await sendChange("PUT", getFlowPath(spec.id), spec, { "If-None-Match": "*" });
-      return { kind: "flow", id: spec.id };
+      await sendChange("PUT", getFlowPath(values.id), createSpec(values), { "If-None-Match": "*" });
+      return { kind: "flow", id: values.id };
     },
+  },
+  editFlow: {
+    title: "Edit flow",
+    hint: "A change of its endpoints, of the packets that it matches or of Bidirectional interrupts its traffic.",
+    fields: [{ name: "id", label: "ID", readOnly: true }, ...FLOW_FIELDS],
+    conflictMessage: "The flow has changed since it was shown. Cancel, and check it again.",
+    async submit(values, sendChange) {
+      await sendChange("PUT", getFlowPath(values.id), createSpec(values), { "If-Match": `"${values.revision}"` });
+    },
+  },
+  whatIf: {
+    title: "What-if",
+    hint: "Shows what a failure of the element would do to its flows, and changes nothing.",
+    isInHeader: true,
+    isQuery: true,
+    fields: ELEMENT_FIELDS,
+    async submit({ kind, id, domain }) {
+      const result = await getJson(`/v1/what-if/cuts/${kind}/${encodeURIComponent(id)}`, { domain });
+      return { kind: "whatIf", id, element: { kind, id, domain }, result, timeMs: Date.now() };
+    },
+  },
+  availability: {
+    title: "Availability",
+    hint: "The default period is the last 30 days.",
+    isQuery: true,
+    fields: [{ name: "id", label: "ID", readOnly: true }, ...PERIOD_FIELDS],
+    async submit({ id, from, to }) {
+      return { kind: "availability", id, result: await getJson(`${getFlowPath(id)}/availability`, { from, to }) };
+    },
+  },
+  exportAvailability: {
+    title: "Availability CSV",
+    hint: "One row for each flow. The default period is the last 30 days.",
+    isInHeader: true,
+    isQuery: true,
+    fields: PERIOD_FIELDS,
+    submit: (period) => downloadFile("/v1/availability.csv", period),
   },
   deleteFlow: {
     title: "Delete flow",
@@ -129,7 +138,7 @@ export const FORMS = {
     hint: "The domain gets no new transit. Its present flows stay.",
     isInHeader: true,
     fields: [
-      { name: "domain", label: "Domain", required: true },
+      { name: "domain", label: "Domain", required: true, suggest: listDomains },
       { name: "reason", label: "Reason" },
     ],
     async submit({ domain, reason }, sendChange) {
@@ -155,112 +164,3 @@ export const FORMS = {
     },
   },
 };
-
-function createInput({ label, options, parse, protocols, ...attributes }, initialValue) {
-  const input = options
-    ? createElement("select", attributes, ...options.map((option) => createElement("option", {}, option)))
-    : createElement("input", attributes);
-  if (initialValue !== undefined) {
-    input.value = initialValue;
-  }
-  return createElement("label", {}, label, input);
-}
-
-/** Hides the fields that do not apply to the selected protocol. */
-function showApplicableFields(form, { elements }) {
-  for (const { name, protocols } of form.fields.filter((field) => field.protocols)) {
-    const input = elements.namedItem(name);
-    input.disabled = !protocols.includes(elements.namedItem("protocol").value);
-    input.parentElement.hidden = input.disabled;
-  }
-}
-
-function readValues(form, formElement) {
-  const fields = form.fields.filter(({ name }) => !formElement.elements.namedItem(name).disabled);
-  return Object.fromEntries(
-    fields.map(({ name, type, parse = String }) => {
-      const input = formElement.elements.namedItem(name);
-      return [name, type === "checkbox" ? input.checked : parse(input.value.trim())];
-    }),
-  );
-}
-
-/**
- * Shows `form` in a dialog, which stays open with the API's message if the request fails. A request cannot be withdrawn,
- * so it is sent only once the parent has answered a read. Cancel works until then.
- */
-function openForm(form, initialValues, onSubmitted) {
-  const error = createElement("p", { className: "error", role: "alert" });
-  const progress = createElement("p", { className: "hint", role: "status" });
-  const submitButton = createElement("button", { className: "primary" }, form.title);
-  const cancelButton = createElement("button", { type: "button", onclick: () => dialog.close() }, "Cancel");
-  const formElement = createElement(
-    "form",
-    {},
-    createElement("h2", {}, form.title),
-    createHint(form.hint ?? ""),
-    ...(form.describe?.(initialValues) ?? []),
-    ...form.fields.map((field) => createInput(field, initialValues[field.name])),
-    progress,
-    error,
-    createElement("div", { className: "buttons" }, submitButton, cancelButton),
-  );
-  formElement.onchange = () => showApplicableFields(form, formElement);
-  showApplicableFields(form, formElement);
-  let isSent = false;
-  // By values: the key of an attempt whose outcome is unknown, so that its repetition gets the first response.
-  const idempotencyKeys = new Map();
-  const setSent = (value) => {
-    isSent = value;
-    cancelButton.disabled = value;
-    progress.textContent = value ? "The request is sent, and can no longer be cancelled." : "";
-  };
-  // Browsers do not let a page ignore a repeated Escape key, so the dialog reopens instead.
-  const dialog = createElement("dialog", { onclose: () => (isSent ? dialog.showModal() : dialog.remove()) }, formElement);
-  formElement.onsubmit = async (event) => {
-    event.preventDefault();
-    const values = { ...initialValues, ...readValues(form, formElement) };
-    const valuesJson = JSON.stringify(values);
-    const key = idempotencyKeys.get(valuesJson) ?? crypto.randomUUID();
-    const sendChange = (method, path, body, headers) =>
-      callApi(method, path, body, { ...headers, "Idempotency-Key": key });
-    submitButton.disabled = true;
-    error.textContent = "";
-    progress.textContent = "Waiting for the controllers. Nothing is sent yet.";
-    try {
-      await callApi("GET", "/v1/status");
-      await form.check?.(values);
-      if (dialog.open) {
-        setSent(true);
-        const selection = await form.submit(values, sendChange);
-        setSent(false);
-        dialog.close();
-        onSubmitted(selection);
-      }
-    } catch (failure) {
-      const isOutcomeUnknown = isSent && (failure.status === undefined || failure.status >= 500);
-      if (isOutcomeUnknown) {
-        idempotencyKeys.set(valuesJson, key);
-      } else if (isSent && failure.status !== 429) {
-        idempotencyKeys.delete(valuesJson);
-      }
-      const message = (failure.status === 412 && form.conflictMessage) || failure.message;
-      error.textContent = message + (isOutcomeUnknown ? ". The request may still take effect." : "");
-      formElement.elements.namedItem(failure.field)?.focus();
-      submitButton.disabled = false;
-      setSent(false);
-    }
-  };
-  document.body.append(dialog);
-  dialog.showModal();
-}
-
-/** Returns a function that creates the button of a form. The buttons are disabled unless `canOperate`. */
-export function createFormButtonFactory(canOperate, onSubmitted) {
-  return (form, initialValues = {}) =>
-    createElement(
-      "button",
-      { disabled: !canOperate, onclick: () => openForm(form, initialValues, onSubmitted) },
-      form.title,
-    );
-}

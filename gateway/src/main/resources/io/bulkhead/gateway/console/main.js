@@ -1,20 +1,32 @@
 import { AlarmList } from "./alarm-list.js";
 import { endSession, getJson, getSignOutReason, getStoredCaller, startSession } from "./api.js";
 import { describeFailure, describeLoading, describeSelection } from "./details.js";
+import { createFormButtonFactory } from "./dialog.js";
 import { updateChildren } from "./dom.js";
+import { DrainList } from "./drain-list.js";
 import { FlowTable } from "./flow-table.js";
-import { createFormButtonFactory, FORMS } from "./forms.js";
+import { FORMS } from "./forms.js";
+import { beginLogin, finishLogin, hasIdentityProvider } from "./login.js";
 import { NetworkMap } from "./network-map.js";
 import { showCounts, UpdateProgress } from "./status.js";
 
 // The console polls instead of following the events, so its cost does not grow with the size of a reroute.
 const STATUS_INTERVAL_MS = 300;
 const VIEW_INTERVAL_MS = 1000;
+const DRAIN_INTERVAL_MS = 5000;
 const STALE_TIMEOUT_MS = 3000;
 const STALE_MESSAGE = "the gateway has not answered";
 
+async function repeatTask(intervalMs, task) {
+  if (!document.hidden) {
+    await task();
+  }
+  setTimeout(() => repeatTask(intervalMs, task), intervalMs);
+}
+
 class Console {
   #alarms;
+  #drains;
   #createFormButton;
   #map = new NetworkMap(document.getElementById("map"), (selection) => this.#select(selection));
   #table = new FlowTable(
@@ -29,12 +41,18 @@ class Console {
 
   constructor(caller) {
     const canOperate = caller.role !== "viewer";
-    this.#alarms = new AlarmList(createFormButtonFactory(canOperate, () => this.#runTask("alarms", () => this.#refreshAlarms())));
-    this.#createFormButton = createFormButtonFactory(canOperate, (selection) =>
-      this.#select(selection === undefined ? this.#selection : selection),
+    this.#alarms = new AlarmList(
+      createFormButtonFactory(canOperate, () => this.#runTask("alarms", () => this.#refreshAlarms())),
+      (filter) => this.#table.setFilter(filter),
     );
-    const headerForms = Object.values(FORMS).filter((form) => form.isInHeader);
-    document.getElementById("actions").append(...headerForms.map((form) => this.#createFormButton(form)));
+    this.#createFormButton = createFormButtonFactory(canOperate, (selection) => {
+      this.#select(selection === undefined ? this.#selection : selection);
+      this.#drains.refreshDrains();
+    });
+    this.#drains = new DrainList(this.#createFormButton, (selection) => this.#select(selection));
+    for (const form of Object.values(FORMS).filter(({ isInHeader }) => isInHeader)) {
+      document.getElementById(form.isQuery ? "queries" : "actions").append(this.#createFormButton(form));
+    }
     document.getElementById("caller").textContent = `${caller.name} (${caller.role})`;
     document.getElementById("sign-out").onclick = () => endSession("");
   }
@@ -44,13 +62,11 @@ class Console {
     this.#poll("map", VIEW_INTERVAL_MS, () => this.#refreshMap());
     this.#poll("alarms", VIEW_INTERVAL_MS, () => this.#refreshAlarms());
     this.#poll("flows", VIEW_INTERVAL_MS, () => this.#table.refreshRows());
+    repeatTask(DRAIN_INTERVAL_MS, () => this.#drains.refreshDrains());
   }
 
-  async #poll(view, intervalMs, task) {
-    if (!document.hidden) {
-      await this.#runTask(view, task);
-    }
-    setTimeout(() => this.#poll(view, intervalMs, task), intervalMs);
+  #poll(view, intervalMs, task) {
+    repeatTask(intervalMs, () => this.#runTask(view, task));
   }
 
   async #runTask(view, task) {
@@ -83,8 +99,13 @@ class Console {
 
   #select(selection) {
     this.#selection = selection;
-    if (["domain", "link"].includes(selection?.kind)) {
-      this.#table.setScope(selection);
+    if (["domain", "link", "srlg"].includes(selection?.kind)) {
+      this.#table.setScope(selection, this.#isSelectionDown());
+    }
+    this.#table.showSelection(selection);
+    if (selection) {
+      // On a narrow screen, the details are below the table.
+      document.getElementById("details").scrollIntoView({ block: "nearest" });
     }
     // The buttons of the previous selection must not outlast it.
     this.#shownMapRequest = ++this.#mapRequestCount;
@@ -92,14 +113,19 @@ class Console {
     this.#runTask("map", () => this.#refreshMap());
   }
 
-  #showDetails({ content, paths }) {
+  #isSelectionDown() {
+    const links = this.#map.listLinks(this.#selection);
+    return links.length > 0 && links.every(({ state }) => state === "down");
+  }
+
+  #showDetails({ content, paths, highlighted = this.#selection }) {
     updateChildren(document.getElementById("details"), content);
-    this.#map.showSelection(this.#selection, paths);
+    this.#map.showSelection(highlighted, paths);
   }
 
   async #refreshStatus() {
     const status = await getJson("/v1/status");
-    showCounts(status);
+    showCounts(status, (filter) => this.#table.setFilter(filter));
     this.#progress.showStatus(status);
   }
 
@@ -120,8 +146,13 @@ class Console {
     }, STALE_TIMEOUT_MS);
     try {
       const topology = await getJson("/v1/topology");
+      const wasDown = this.#isSelectionDown();
       this.#map.showTopology(topology);
-      showDetails(await describeSelection(selection, topology, this.#createFormButton));
+      if (!wasDown && this.#isSelectionDown()) {
+        this.#table.setScope(this.#selection, true);
+      }
+      const select = (next) => this.#select(next);
+      showDetails(await describeSelection(selection, { topology, createFormButton: this.#createFormButton, select }));
     } catch (failure) {
       if (selection) {
         showDetails({ content: describeFailure(selection, failure) });
@@ -162,9 +193,27 @@ signInForm.onsubmit = async (event) => {
     signInButton.disabled = false;
   }
 };
-if (getStoredCaller()) {
-  openConsole(getStoredCaller());
-} else {
-  signInError.textContent = getSignOutReason();
+
+async function showSignIn(message) {
+  signInError.textContent = message;
   signInForm.hidden = false;
+  try {
+    const button = document.getElementById("corporate-login");
+    button.onclick = () => beginLogin().catch((failure) => (signInError.textContent = failure.message));
+    button.hidden = !(await hasIdentityProvider());
+  } catch (failure) {
+    signInError.textContent ||= failure.message;
+  }
 }
+
+function showTerminalCode(code) {
+  const panel = document.getElementById("terminal-code");
+  panel.hidden = false;
+  Object.assign(panel.querySelector("input"), { value: code }).select();
+}
+
+finishLogin().then(
+  ({ terminalCode, caller = getStoredCaller() }) =>
+    terminalCode ? showTerminalCode(terminalCode) : caller ? openConsole(caller) : showSignIn(getSignOutReason()),
+  (failure) => showSignIn(failure.message),
+);

@@ -1,4 +1,5 @@
 import cytoscape from "./cytoscape.js";
+import { createElement, updateChildren } from "./dom.js";
 
 const PADDING = 24;
 const MIN_DISTANCE = 28;
@@ -39,15 +40,21 @@ function createStyle() {
 /** The domains and boundary links, with their state and load. */
 export class NetworkMap {
   #graph;
+  #elementSelect = document.getElementById("element-select");
   #elementIds = "";
   #links = [];
 
-  /** `onSelect` gets `{kind, id}` for a domain or link, or null for the background. */
+  /** `onSelect` gets `{kind, id}` for a domain, link or SRLG, or null for the background. */
   constructor(container, onSelect) {
     this.#graph = cytoscape({ container, style: createStyle(), autounselectify: true, minZoom: 0.2, maxZoom: 4 });
     this.#graph.on("tap", ({ target }) =>
       onSelect(target === this.#graph ? null : { kind: target.isNode() ? "domain" : "link", id: target.data("label") }),
     );
+    // The map is a canvas, which a keyboard cannot reach.
+    this.#elementSelect.onchange = () => {
+      const [kind, id] = this.#elementSelect.value.split(":");
+      onSelect(kind ? { kind, id } : null);
+    };
     new ResizeObserver(() => this.#arrangeDomains()).observe(container);
   }
 
@@ -64,26 +71,52 @@ export class NetworkMap {
         load: Math.min(1, Math.max(a.reserved_kbps, b.reserved_kbps) / capacity),
       })),
     ];
+    this.#links = links;
+    this.#listElements(domains, links);
     const elementIds = elements.map(({ id }) => id).join();
     if (elementIds === this.#elementIds) {
       this.#graph.batch(() => elements.forEach((data) => this.#graph.getElementById(data.id).data(data)));
       return;
     }
     this.#elementIds = elementIds;
-    this.#links = links;
     this.#graph.elements().remove();
     this.#graph.add(elements.map((data) => ({ data })));
     this.#arrangeDomains();
   }
 
-  /** Highlights the selected domain or link, and draws `paths`. */
+  /** Returns the boundary links of a selected link or SRLG. */
+  listLinks(selection) {
+    return this.#links.filter(({ id, srlgs }) =>
+      selection?.kind === "srlg" ? srlgs.includes(selection.id) : selection?.kind === "link" && id === selection.id,
+    );
+  }
+
+  #listElements(domains, links) {
+    const createGroup = (label, kind, ids) =>
+      createElement("optgroup", { label }, ...ids.toSorted().map((id) => createElement("option", { value: `${kind}:${id}` }, id)));
+    updateChildren(this.#elementSelect, [
+      createElement("option", { value: "" }, "Select a domain, SRLG or link"),
+      createGroup("Domains", "domain", domains.map(({ id }) => id)),
+      createGroup("SRLGs", "srlg", [...new Set(links.flatMap(({ srlgs }) => srlgs))]),
+      createGroup("Boundary links", "link", links.map(({ id }) => id)),
+    ]);
+  }
+
+  /** Highlights the selected domain, link or SRLG, and draws `paths`. */
   showSelection(selection, paths = []) {
+    const value = `${selection?.kind}:${selection?.id}`;
+    const option = [...this.#elementSelect.options].find((candidate) => candidate.value === value);
+    // An assignment would reset the choice in a list that is open.
+    if (this.#elementSelect.value !== (option?.value ?? "")) {
+      this.#elementSelect.value = option?.value ?? "";
+    }
     const addClass = (kind, id, name) => this.#graph.getElementById(`${kind}:${id}`).addClass(name);
     this.#graph.batch(() => {
       this.#graph.elements().removeClass("highlighted on-path active standby");
-      if (selection) {
-        addClass(selection.kind, selection.id, "highlighted");
+      if (selection?.kind === "domain") {
+        addClass("domain", selection.id, "highlighted");
       }
+      this.listLinks(selection).forEach(({ id }) => addClass("link", id, "highlighted"));
       for (const path of paths) {
         path.domains.forEach((id) => addClass("domain", id, "on-path"));
         path.boundary_links.forEach((id) => addClass("link", id, path.role));

@@ -2,20 +2,38 @@ import { createElement, formatCount, formatTime, updateChildren } from "./dom.js
 
 const sumCounts = (counts) => Object.values(counts).reduce((sum, count) => sum + count, 0);
 
-export function showCounts({ flows, flow_health: health, domains, boundary_links: links, alarm_count: alarmCount }) {
+/** A count with a `filter` lists its flows. One with a `className` stands out unless it is 0. */
+export function showCounts(status, onFilter) {
+  const { flows, flow_health: health, domains, boundary_links: links } = status;
+  const createShare = (label, count, counts) => ({
+    label,
+    count: sumCounts(counts) - count,
+    text: `${count} / ${sumCounts(counts)}`,
+    className: "warning",
+  });
   const counts = [
-    ["Installed", formatCount(flows.installed)],
-    ["Refused", formatCount(flows.refused)],
-    ["Pending", formatCount(flows.pending)],
-    ["Degraded / down / unknown", [health.degraded, health.down, health.unknown].map(formatCount).join(" / ")],
-    ["Domains healthy", `${domains.healthy} / ${sumCounts(domains)}`],
-    ["Links up", `${links.up} / ${sumCounts(links)}`],
-    ["Alarms", formatCount(alarmCount)],
+    { label: "Installed", count: flows.installed, filter: { state: "installed" } },
+    { label: "Refused", count: flows.refused, filter: { state: "refused" }, className: "warning" },
+    { label: "Pending", count: flows.pending, filter: { state: "pending" } },
+    { label: "Down", count: health.down, filter: { health: "down" }, className: "critical" },
+    { label: "Degraded", count: health.degraded, filter: { health: "degraded" }, className: "warning" },
+    { label: "Unknown", count: health.unknown, filter: { health: "unknown" }, className: "warning" },
+    { label: "Lost a path", count: status.lost_path_flow_count, filter: { paths: "lost" }, className: "changed" },
+    createShare("Domains healthy", domains.healthy, domains),
+    createShare("Links up", links.up, links),
+    { label: "Alarms", count: status.alarm_count, className: "warning" },
   ];
-  updateChildren(
-    document.getElementById("counts"),
-    counts.map(([term, value]) => createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, value))),
-  );
+  const items = counts.map(({ label, count, text = formatCount(count), filter, className = "" }) => {
+    const item = createElement(
+      filter ? "button" : "div",
+      { className: count > 0 ? className : "", onclick: filter && (() => onFilter(filter)) },
+      createElement("span", {}, label),
+      createElement("strong", {}, text),
+    );
+    item.dataset.key = label;
+    return item;
+  });
+  updateChildren(document.getElementById("counts"), items);
 }
 
 /** Shows the progress of a reroute. One that ends between two polls still shows as the time of the last change. */

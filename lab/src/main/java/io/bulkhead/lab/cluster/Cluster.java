@@ -140,15 +140,12 @@ public final class Cluster implements AutoCloseable {
 
     /** Returns the bound on the error of any switch's clock between two times, after {@link #releaseOtherMachines}. */
     public long readMaxClockErrorNs(long fromNs, long untilNs) throws IOException {
-        long maxErrorNs = 0;
-        for (String machine : directory.getSwitchState().listMachines()) {
-            if (!machine.equals(layout.getFirstMachine())) {
-                maxErrorNs = Math.max(
-                        maxErrorNs,
-                        ClockLog.inDirectory(machines.getLogCopy(machine)).readMaxErrorNs(fromNs, untilNs));
-            }
-        }
-        return maxErrorNs;
+        List<Long> errorsNs = CommandClient.callAll(
+                directory.getSwitchState().listMachines(),
+                machine -> machine.equals(layout.getFirstMachine())
+                        ? 0
+                        : ClockLog.inDirectory(machines.getLogCopy(machine)).readMaxErrorNs(fromNs, untilNs));
+        return errorsNs.stream().reduce(0L, Math::max);
     }
 
     /** Writes the Prometheus metrics of each replica that has no failure. */

@@ -15,25 +15,18 @@ final class FaultInjector {
     private static final long INJECTION_INTERVAL_NS = 1_000_000;
 
     private final Wiring wiring;
-    private final Partition partition;
     private final Fabric fabric;
     private final Int2ObjectOpenHashMap<LabelReplay> replaysByLinkEnd = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Injection> injectionsByLinkEnd = new Int2ObjectOpenHashMap<>();
 
-    FaultInjector(Wiring wiring, Partition partition) {
+    FaultInjector(Wiring wiring, Fabric fabric) {
         this.wiring = wiring;
-        this.partition = partition;
-        fabric = partition.getFabric();
+        this.fabric = fabric;
     }
 
-    /** Returns when the change takes effect: later than requested only if the fabric has passed that time. */
-    long scheduleCondition(HostCommand.SetCondition command) {
-        long effectiveNs = Math.max(command.timeNs(), fabric.getTimeNs());
-        fabric.schedule(effectiveNs, () -> {
-            command.linkIndexes().forEach(index -> fabric.setLinkCondition(index, command.condition()));
-            command.switchIndexes().forEach(index -> partition.setSwitchCondition(index, command.condition()));
-        });
-        return effectiveNs;
+    static void setCondition(HostCommand.SetCondition command, Partition partition) {
+        command.linkIndexes().forEach(index -> partition.getFabric().setLinkCondition(index, command.condition()));
+        command.switchIndexes().forEach(index -> partition.setSwitchCondition(index, command.condition()));
     }
 
     void setTransitPolicy(int domainIndex, TransitPolicy policy) {

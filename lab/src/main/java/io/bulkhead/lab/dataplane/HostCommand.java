@@ -24,7 +24,7 @@ import java.util.List;
 })
 sealed interface HostCommand {
 
-    /** Answers with the time at which it takes effect. */
+    /** Answers with one number: the time at which it takes effect in all partitions. */
     record SetCondition(List<Integer> linkIndexes, List<Integer> switchIndexes, Condition condition, long timeNs)
             implements HostCommand {}
 

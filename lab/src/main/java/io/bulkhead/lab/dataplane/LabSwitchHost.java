@@ -27,6 +27,7 @@ public final class LabSwitchHost {
     private record Agent(Partition partition, Recorder recorder, TrafficSource traffic, FaultInjector faults) {}
 
     private final List<Agent> agents = new ArrayList<>();
+    private final SwitchHost host;
     private final List<Path> recordingFiles;
 
     private LabSwitchHost(
@@ -40,7 +41,7 @@ public final class LabSwitchHost {
         Map<Integer, Recorder> recorders = Maps.toMap(
                 settings.layout().listPartitions(hostIndex), partition -> new Recorder(wiring, directory, partition));
         IntFunction<Recorder> getRecorder = partition -> Objects.requireNonNull(recorders.get(partition));
-        SwitchHost host = SwitchHost.start(
+        host = SwitchHost.start(
                 new SwitchHostConfig(deployment, wiring, settings.layout(), hostIndex, settings.limits()),
                 LabClock::getTimeNs,
                 getRecorder::apply);
@@ -50,7 +51,7 @@ public final class LabSwitchHost {
                     getRecorder.apply(partition.getIndex()),
                     new TrafficSource(
                             wiring, partition.getFabric(), settings.layout().hasPartitionPerSwitch(wiring)),
-                    new FaultInjector(wiring, partition)));
+                    new FaultInjector(wiring, partition.getFabric())));
         }
     }
 
@@ -73,6 +74,10 @@ public final class LabSwitchHost {
         if (command instanceof HostCommand.SendRecordings) {
             return FileTransfer.createReply(recordingFiles);
         }
+        if (command instanceof HostCommand.SetCondition condition) {
+            return CommandServer.Reply.createJson(List.of(host.scheduleInAllPartitions(
+                    condition.timeNs(), partition -> FaultInjector.setCondition(condition, partition))));
+        }
         List<CompletableFuture<Long>> results = agents.stream()
                 .map(agent -> agent.partition.submit(() -> executeCommand(command, agent)))
                 .toList();
@@ -82,9 +87,7 @@ public final class LabSwitchHost {
 
     private static long executeCommand(HostCommand command, Agent agent) {
         long result = 0;
-        if (command instanceof HostCommand.SetCondition setCondition) {
-            result = agent.faults.scheduleCondition(setCondition);
-        } else if (command instanceof HostCommand.SetTraffic setTraffic) {
+        if (command instanceof HostCommand.SetTraffic setTraffic) {
             for (Traffic traffic : setTraffic.flows()) {
                 agent.traffic.setTraffic(traffic);
             }

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class SoftwareNetwork implements EmulatedNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(SoftwareNetwork.class);
 
-    /** A fault is scheduled this far ahead, so that every partition has it in time. */
+    /** A fault is scheduled this far ahead, so that every host has it in time. */
     private static final long FAULT_LEAD_NS = 40_000_000;
 
     private static final long DRAIN_TIMEOUT_NS = 30_000_000_000L;
@@ -147,7 +147,7 @@ public final class SoftwareNetwork implements EmulatedNetwork {
         trafficUpdater.close();
     }
 
-    /** Returns the earliest time among the partitions, so that a late one cannot shorten a measured reroute time. */
+    /** Returns the earliest time among the hosts, so that a late one cannot shorten a measured reroute time. */
     private long setCondition(Elements elements, Condition condition, long notBeforeNs) throws IOException {
         HostCommand.SetCondition command = new HostCommand.SetCondition(
                 elements.linkIds().stream().map(network::getLinkIndex).toList(),
@@ -156,7 +156,7 @@ public final class SoftwareNetwork implements EmulatedNetwork {
                 Math.max(notBeforeNs, LabClock.getTimeNs() + FAULT_LEAD_NS));
         LongSummaryStatistics effectiveNs = hosts.sendCommands(listAdjacentHosts(command), host -> command);
         if (effectiveNs.getMax() > effectiveNs.getMin()) {
-            LOG.warn("A partition applied the fault {} us late", (effectiveNs.getMax() - effectiveNs.getMin()) / 1000);
+            LOG.warn("A host applied the fault {} us late", (effectiveNs.getMax() - effectiveNs.getMin()) / 1000);
         }
         sleepUntil(effectiveNs.getMax());
         return effectiveNs.getMin();

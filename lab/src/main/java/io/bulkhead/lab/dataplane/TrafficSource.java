@@ -5,6 +5,7 @@ import io.bulkhead.lab.dataplane.replay.FlowHeaders;
 import io.bulkhead.model.match.SampleFrame;
 import io.bulkhead.softswitch.link.Fabric;
 import io.bulkhead.softswitch.link.Wiring;
+import io.bulkhead.softswitch.pipeline.CachedFrame;
 import io.bulkhead.softswitch.pipeline.Frame;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -37,7 +38,7 @@ final class TrafficSource {
     private static final class Sender {
         final int flowIndex;
         final FlowHeaders headers;
-        final byte[] frame;
+        final CachedFrame frame;
         final int deliveredHash;
 
         /** The senders with the same period and phase. */
@@ -48,7 +49,7 @@ final class TrafficSource {
         Sender(int flowIndex, FlowHeaders headers, SampleFrame sample, List<Sender> slot) {
             this.flowIndex = flowIndex;
             this.headers = headers;
-            frame = sample.getSent();
+            frame = new CachedFrame(sample.getSent());
             deliveredHash = FlowHeaders.hashFrame(ByteBuffer.wrap(sample.getDelivered()));
             this.slot = slot;
         }
@@ -138,7 +139,7 @@ final class TrafficSource {
     }
 
     private void sendPacket(Sender sender) {
-        Frame frame = new Frame(sender.frame);
+        Frame frame = sender.frame.createFrame();
         PacketTrace.attach(
                 frame, sender.flowIndex, sender.sequence++, sender.headers, sender.deliveredHash, fabric.getTimeNs());
         sentPacketCount++;

@@ -1,5 +1,6 @@
 package io.bulkhead.lab.flat;
 
+import com.google.common.collect.Lists;
 import io.bulkhead.model.FlowSpec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -8,10 +9,12 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -20,7 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds compliant paths for flows that end on one switch. Not thread-safe.
+ * Finds compliant paths for flows that start or end on one switch, the root. Not thread-safe.
  *
  * <p>A diverse pair is found by branch and bound: if the two shortest candidates share a risk, then in any solution one
  * of them avoids it. The search is exact unless its budget runs out.
@@ -38,48 +41,68 @@ public final class FlatSearch {
     @SuppressWarnings("ArrayRecordComponent")
     private record Candidate(IntList avoidedRisks, int[] path, long latencyUs) {}
 
-    private static final int TASK_ITEM_COUNT = 64;
+    private static final int TASK_ITEM_COUNT = 1024;
+
+    /** A search from the destination breaks ties differently. Up to this size it saves little, and would change seeded workloads. */
+    private static final int MAX_FORWARD_ONLY_SWITCH_COUNT = 10_000;
 
     private final FlatNetwork network;
     private final ShortestPaths shortestPaths;
     private final int[] blockCounts;
 
-    public FlatSearch(FlatNetwork network, int destinationSwitch) {
+    public FlatSearch(FlatNetwork network, int rootSwitch) {
         this.network = network;
-        shortestPaths = new ShortestPaths(network, destinationSwitch);
+        shortestPaths = new ShortestPaths(network);
+        shortestPaths.setRoot(rootSwitch);
         blockCounts = new int[network.getRiskCount()];
     }
 
-    /** Applies {@code function} to each item in parallel, with a search toward its flow's destination. Keeps the order. */
+    /** Applies {@code function} to each item in parallel, with a search for its flow. Keeps the order. */
     public static <T, R> List<R> mapInParallel(
             FlatNetwork network, List<T> items, Function<T, FlowSpec> getFlow, BiFunction<T, FlatSearch, R> function) {
-        record Indexed<V>(int index, V value) {}
-        Map<Integer, List<Integer>> indexesByDestination = IntStream.range(0, items.size())
-                .boxed()
-                .collect(Collectors.groupingBy(index -> network.getEndpointSwitch(
-                        getFlow.apply(items.get(index)).getDestination())));
+        int[] roots = selectRoots(network, Lists.transform(items, getFlow::apply));
+        Map<Integer, List<Integer>> indexesByRoot =
+                IntStream.range(0, items.size()).boxed().collect(Collectors.groupingBy(index -> roots[index]));
         List<Map.Entry<Integer, List<Integer>>> tasks = new ArrayList<>();
-        indexesByDestination.forEach((destination, indexes) -> {
-            for (int start = 0; start < indexes.size(); start += TASK_ITEM_COUNT) {
-                tasks.add(Map.entry(
-                        destination, indexes.subList(start, Math.min(start + TASK_ITEM_COUNT, indexes.size()))));
-            }
-        });
+        indexesByRoot.forEach((root, indexes) ->
+                Lists.partition(indexes, TASK_ITEM_COUNT).forEach(part -> tasks.add(Map.entry(root, part))));
         // The tasks of a hub cost the most, and are spread among the others.
         Collections.shuffle(tasks, new Random(0));
-        return tasks.parallelStream()
-                .flatMap(task -> {
-                    FlatSearch search = new FlatSearch(network, task.getKey());
-                    return task.getValue().stream()
-                            .map(index -> new Indexed<>(index, function.apply(items.get(index), search)));
-                })
-                .sorted(Comparator.comparingInt(Indexed::index))
-                .map(Indexed::value)
-                .toList();
+        List<R> results = new ArrayList<>(Collections.nCopies(items.size(), null));
+        // A search has arrays of the size of the network, which would cost more than a small task.
+        Queue<FlatSearch> idleSearches = new ConcurrentLinkedQueue<>();
+        tasks.parallelStream().forEach(task -> {
+            FlatSearch search =
+                    Objects.requireNonNullElseGet(idleSearches.poll(), () -> new FlatSearch(network, task.getKey()));
+            search.shortestPaths.setRoot(task.getKey());
+            task.getValue().forEach(index -> results.set(index, function.apply(items.get(index), search)));
+            idleSearches.add(search);
+        });
+        return results;
+    }
+
+    /** Returns each flow's destination, or its source if that is busier. The flows of one root share its shortest-path tree, which costs more than their searches. */
+    private static int[] selectRoots(FlatNetwork network, List<FlowSpec> flows) {
+        int[] ends = IntStream.range(0, 2 * flows.size())
+                .parallel()
+                .map(index -> network.getEndpointSwitch(
+                        index % 2 == 0
+                                ? flows.get(index / 2).getSource()
+                                : flows.get(index / 2).getDestination()))
+                .toArray();
+        int[] flowCounts = new int[network.getSwitchCount()];
+        if (network.getSwitchCount() > MAX_FORWARD_ONLY_SWITCH_COUNT) {
+            IntStream.of(ends).forEach(end -> flowCounts[end]++);
+        }
+        return IntStream.range(0, flows.size())
+                .map(index -> flowCounts[ends[2 * index]] > flowCounts[ends[2 * index + 1]]
+                        ? ends[2 * index]
+                        : ends[2 * index + 1])
+                .toArray();
     }
 
     /**
-     * Searches for the paths of {@code flow}, which must end on this search's switch.
+     * Searches for the paths of {@code flow}, which must start or end on the root.
      *
      * @param isUsable tells whether an arc is up and has room for the flow
      * @param budget roughly the most shortest-path computations to spend on a diverse pair
@@ -91,6 +114,7 @@ public final class FlatSearch {
     private final class Query {
         private final FlowSpec flow;
         private final int source;
+        private final int destination;
         private final IntPredicate isUsable;
         private int budget;
         private boolean conclusive = true;
@@ -98,6 +122,7 @@ public final class FlatSearch {
         Query(FlowSpec flow, IntPredicate isUsable, int budget) {
             this.flow = flow;
             this.source = network.getEndpointSwitch(flow.getSource());
+            this.destination = network.getEndpointSwitch(flow.getDestination());
             this.isUsable = isUsable;
             this.budget = budget;
         }
@@ -165,7 +190,10 @@ public final class FlatSearch {
             risks.addAll(addedRisks);
             risks.forEach(risk -> blockCounts[risk]++);
             int[] path = shortestPaths.findPath(
-                    source, flow.getMaxLatencyUs(), arc -> !network.isBlocked(arc, blockCounts) && isUsable.test(arc));
+                    source,
+                    destination,
+                    flow.getMaxLatencyUs(),
+                    arc -> !network.isBlocked(arc, blockCounts) && isUsable.test(arc));
             risks.forEach(risk -> blockCounts[risk]--);
             return path == null ? null : new Candidate(risks, path, network.getLatencyUs(path));
         }

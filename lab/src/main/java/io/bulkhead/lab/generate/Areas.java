@@ -2,6 +2,9 @@ package io.bulkhead.lab.generate;
 
 import io.bulkhead.lab.flat.FlatNetwork;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A generated network's division into areas of consecutive domains. Areas are numbered by rows of two. */
@@ -24,12 +27,13 @@ record Areas(FlatNetwork network, int count) {
                 .toList();
     }
 
-    /** Returns the placements of the flows that start in {@code area}. */
-    List<Placement> selectPlacements(int area, List<Placement> placements) {
-        return placements.stream()
-                .filter(placement -> getAreaOfSwitch(
-                                network.getEndpointSwitch(placement.flow().getSource()))
-                        == area)
+    /** Returns the placements of the flows that start in each area. */
+    List<List<Placement>> dividePlacements(List<Placement> placements) {
+        Map<Integer, List<Placement>> placementsByArea = placements.parallelStream()
+                .collect(Collectors.groupingBy(placement -> getAreaOfSwitch(
+                        network.getEndpointSwitch(placement.flow().getSource()))));
+        return IntStream.range(0, count)
+                .mapToObj(area -> placementsByArea.getOrDefault(area, List.of()))
                 .toList();
     }
 }

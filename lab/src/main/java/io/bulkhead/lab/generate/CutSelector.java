@@ -21,11 +21,12 @@ final class CutSelector {
     private final int area;
     private final List<Placement> placements;
 
+    /** {@code placements} are those of the flows that start in {@code area}. */
     CutSelector(Areas areas, int area, List<Placement> placements) {
         network = areas.network();
         this.areas = areas;
         this.area = area;
-        this.placements = areas.selectPlacements(area, placements);
+        this.placements = placements;
     }
 
     /**
@@ -39,33 +40,53 @@ final class CutSelector {
                 Math.min(
                         domains.size() * CUT_LINKS_PER_DOMAIN,
                         network.getSwitchCount() / (double) SWITCHES_PER_CUT_LINK));
-        List<Placement> unaffected = new ArrayList<>(placements);
+        BitSet isInside = new BitSet();
+        domains.forEach(isInside::set);
         int[] pathCounts = Placement.countPaths(network, placements);
+        int[][] placementsByLink = indexPlacements(pathCounts);
+        BitSet affected = new BitSet();
         BitSet cut = new BitSet();
         for (int i = 0; i < linkCount; i++) {
             int domain = domains.get(i % domains.size());
-            double share = (unaffected.size() - (1 - flowFraction) * placements.size()) / (linkCount - i);
+            double share = (placements.size() - affected.cardinality() - (1 - flowFraction) * placements.size())
+                    / (linkCount - i);
             IntStream.range(0, network.getArcCount())
                     .filter(arc -> network.getDomain(network.getTail(arc)) == domain
-                            && domains.contains(network.getDomain(network.getHead(arc))))
+                            && isInside.get(network.getDomain(network.getHead(arc))))
                     .mapToObj(FlatNetwork::getLink)
                     .filter(link -> !cut.get(link) && isEligible.test(link))
                     .sorted(Comparator.comparingDouble(link -> Math.abs(pathCounts[link] - share)))
                     .filter(link -> hasDetour(link, cut))
                     .findFirst()
-                    .ifPresent(cut::set);
-            unaffected.removeIf(placement -> {
-                boolean affected = placement.usesAny(cut);
-                if (affected) {
-                    placement.addPathCounts(pathCounts, -1);
-                }
-                return affected;
-            });
+                    .ifPresent(link -> {
+                        cut.set(link);
+                        for (int index : placementsByLink[link]) {
+                            if (!affected.get(index)) {
+                                affected.set(index);
+                                placements.get(index).addPathCounts(pathCounts, -1);
+                            }
+                        }
+                    });
         }
         if (cut.isEmpty()) {
             cut.set(selectBusiestLink(link -> true));
         }
         return cut;
+    }
+
+    /** Returns the indexes of the placements on each link. */
+    private int[][] indexPlacements(int[] pathCounts) {
+        int[][] indexes = IntStream.of(pathCounts).mapToObj(int[]::new).toArray(int[][]::new);
+        int[] counts = new int[pathCounts.length];
+        for (int index = 0; index < placements.size(); index++) {
+            for (int[] path : placements.get(index).paths()) {
+                for (int arc : path) {
+                    int link = FlatNetwork.getLink(arc);
+                    indexes[link][counts[link]++] = index;
+                }
+            }
+        }
+        return indexes;
     }
 
     /** Prefers eligible links, and then those whose failure leaves the network connected. */

@@ -26,6 +26,9 @@ final class FeatureGenerator {
     /** Of the flows with a feature. The others get another match. */
     private static final double PROTECTED_FRACTION = 1.0 / 3;
 
+    private static final double PREEMPTIBLE_FRACTION = 1.0 / 6;
+    private static final int MAX_PREEMPTIBLE_PRIORITY = 3;
+
     private static final int FIRST_LAN_ADDRESS = 11 << 24;
     private static final int LAN_PREFIX_LENGTH = 28;
     private static final int LAN_HOST_COUNT = 4;
@@ -37,6 +40,8 @@ final class FeatureGenerator {
 
     /** The flows that were selected, and to which no feature applied. Later flows take their turn. */
     private int deferredCount;
+
+    private int deferredPreemptibleCount;
 
     FeatureGenerator(double share, long seed) {
         this.share = share;
@@ -50,7 +55,7 @@ final class FeatureGenerator {
 
     /** No other flow has the source and the destination of {@code flow}, so its match may widen. */
     FlowSpec changeMatch(FlowSpec flow, Endpoint source) {
-        if (random.nextDouble() >= share * (1 - PROTECTED_FRACTION)) {
+        if (random.nextDouble() >= share * (1 - PROTECTED_FRACTION - PREEMPTIBLE_FRACTION)) {
             return flow;
         }
         changedIds.add(flow.getId());
@@ -113,7 +118,19 @@ final class FeatureGenerator {
         return network.getSwitch(endpoint.switchId()).domain();
     }
 
-    FlowSpec addProtection(FlowSpec flow) {
+    /** Marks some of the least urgent flows as preemptible, and gives some diverse ones 1+1 protection. */
+    FlowSpec addRule(FlowSpec flow) {
+        deferredPreemptibleCount += random.nextDouble() < share * PREEMPTIBLE_FRACTION ? 1 : 0;
+        if (deferredPreemptibleCount == 0
+                || flow.getPriority() > MAX_PREEMPTIBLE_PRIORITY
+                || changedIds.contains(flow.getId())) {
+            return addProtection(flow);
+        }
+        deferredPreemptibleCount--;
+        return flow.toBuilder().setPreemptible(true).build();
+    }
+
+    private FlowSpec addProtection(FlowSpec flow) {
         deferredCount += random.nextDouble() < share * PROTECTED_FRACTION ? 1 : 0;
         if (deferredCount == 0 || flow.getDiversityCount() == 0 || changedIds.contains(flow.getId())) {
             return flow;

@@ -5,8 +5,13 @@ import io.bulkhead.lab.flat.FlatSearch;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** A flow and its paths of least latency, regardless of capacity. A flow that cannot be placed has no paths. */
 record Placement(FlowSpec flow, List<int[]> paths) {
@@ -22,16 +27,42 @@ record Placement(FlowSpec flow, List<int[]> paths) {
         return FlatSearch.mapInParallel(network, flows, flow -> flow, (flow, search) -> fitFlow(network, flow, search));
     }
 
+    /** Returns the placements of {@code flows} after the network of {@code placements} has got more SRLGs. */
+    static List<Placement> refitFlows(FlatNetwork network, List<FlowSpec> flows, List<Placement> placements) {
+        return replaceSelected(
+                network,
+                placements,
+                index -> flows.get(index).getDiversityList().contains(Diversity.SRLG),
+                (index, search) -> fitFlow(network, flows.get(index), search));
+    }
+
     /** Returns the placements after the links fail. */
     static List<Placement> reroute(FlatNetwork network, List<Placement> placements, BitSet failedLinks) {
-        return FlatSearch.mapInParallel(network, placements, Placement::flow, (placement, search) -> {
-            if (!placement.usesAny(failedLinks)) {
-                return placement;
-            }
-            FlatSearch.Result result = search.findPaths(
-                    placement.flow(), arc -> !failedLinks.get(FlatNetwork.getLink(arc)), SEARCH_BUDGET);
-            return new Placement(placement.flow(), result.paths());
-        });
+        return replaceSelected(
+                network, placements, index -> placements.get(index).usesAny(failedLinks), (index, search) -> {
+                    FlowSpec flow = placements.get(index).flow();
+                    FlatSearch.Result result =
+                            search.findPaths(flow, arc -> !failedLinks.get(FlatNetwork.getLink(arc)), SEARCH_BUDGET);
+                    return new Placement(flow, result.paths());
+                });
+    }
+
+    private static List<Placement> replaceSelected(
+            FlatNetwork network,
+            List<Placement> placements,
+            IntPredicate isSelected,
+            BiFunction<Integer, FlatSearch, Placement> createPlacement) {
+        List<Integer> indexes = IntStream.range(0, placements.size())
+                .parallel()
+                .filter(isSelected)
+                .boxed()
+                .toList();
+        Iterator<Placement> created = FlatSearch.mapInParallel(
+                        network, indexes, index -> placements.get(index).flow(), createPlacement)
+                .iterator();
+        List<Placement> replaced = new ArrayList<>(placements);
+        indexes.forEach(index -> replaced.set(index, created.next()));
+        return replaced;
     }
 
     /** Returns the bandwidth on each arc. */

@@ -50,7 +50,7 @@ final class ScenarioGenerator {
         this.network = flat.getNetwork();
         this.longHaul = longHaul;
         this.changes = changes;
-        selector = new CutSelector(areas, 0, placements);
+        selector = new CutSelector(areas, 0, areas.dividePlacements(placements).get(0));
         transitDomain = findBusiestCarrier(placements);
     }
 

@@ -5,6 +5,7 @@ import io.bulkhead.lab.flat.FlatNetwork;
 import io.bulkhead.lab.workload.Change;
 import io.bulkhead.lab.workload.Workload;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
@@ -70,13 +71,14 @@ public final class WorkloadGenerator {
         FlatNetwork bare =
                 new FlatNetwork(new Network(topology.domains(), topology.switches(), topology.links(), endpoints));
 
-        List<BitSet> longHauls = selectLongHauls(new Areas(bare, areaCount), Placement.fitFlows(bare, drawnFlows));
+        List<Placement> barePlacements = Placement.fitFlows(bare, drawnFlows);
+        List<BitSet> longHauls = selectLongHauls(new Areas(bare, areaCount), barePlacements);
         BitSet longHaul = longHauls.get(0);
         FlatNetwork network = new FlatNetwork(addLongHauls(bare.getNetwork(), longHauls));
-        List<Placement> placements = Placement.fitFlows(network, drawnFlows).stream()
-                .map(placement -> new Placement(features.addProtection(placement.flow()), placement.paths()))
+        List<Placement> placements = Placement.refitFlows(network, drawnFlows, barePlacements).stream()
+                .map(placement -> new Placement(features.addRule(placement.flow()), placement.paths()))
                 .toList();
-        Network sized = assignCapacities(network, placements, longHauls);
+        Network sized = assignCapacities(network, addReceiverPlacements(network, placements), longHauls);
 
         List<Placement> initial = placements.subList(0, traffic.flowCount());
         List<FlowSpec> flows = makeSomeInfeasible(network, initial);
@@ -103,9 +105,10 @@ public final class WorkloadGenerator {
 
     private static List<BitSet> selectLongHauls(Areas areas, List<Placement> placements) {
         int domainCount = areas.getDomainCountPerArea();
+        List<List<Placement>> placementsByArea = areas.dividePlacements(placements);
         return IntStream.range(0, areas.count())
                 .parallel()
-                .mapToObj(area -> new CutSelector(areas, area, placements)
+                .mapToObj(area -> new CutSelector(areas, area, placementsByArea.get(area))
                         .selectLinks(area * domainCount + domainCount / 2, LONG_HAUL_FLOW_FRACTION, link -> true))
                 .toList();
     }
@@ -121,6 +124,17 @@ public final class WorkloadGenerator {
             }
             return copyLink(link, link.reservableKbps(), srlgs);
         });
+    }
+
+    /** Returns {@code placements}, and one for each receiver that a stream gets beside its destination. */
+    private static List<Placement> addReceiverPlacements(FlatNetwork network, List<Placement> placements) {
+        List<FlowSpec> receivers = placements.stream()
+                .map(Placement::flow)
+                .flatMap(flow -> Receivers.listFlows(FeatureGenerator.addReceivers(flow, network.getNetwork())).stream()
+                        .filter(receiver -> !receiver.getDestination().equals(flow.getDestination())))
+                .toList();
+        return Stream.concat(placements.stream(), Placement.fitFlows(network, receivers).stream())
+                .toList();
     }
 
     private static Network assignCapacities(FlatNetwork network, List<Placement> placements, List<BitSet> longHauls) {

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * A flow that is installed at time 0 keeps its paths and loses no packet, until a request changes it, a cut hits its
- * paths, or a domain on them is compromised.
+ * paths, a domain on them is compromised, or it is preempted.
  */
 final class ContainmentCheck {
     private final Run run;
@@ -27,6 +27,11 @@ final class ContainmentCheck {
         for (TracedPath path : initial.getPaths()) {
             untilUs = Math.min(untilUs, run.faults().findFailureUs(path, 0));
             untilUs = Math.min(untilUs, run.faults().findCompromiseUs(path, 0));
+        }
+        for (TableState table : flow.getTables()) {
+            if (table.startUs() > 0 && run.mayBePreempted(flow, table.startUs())) {
+                untilUs = Math.min(untilUs, table.startUs());
+            }
         }
         untilUs -= CLOCK_SLACK_US;
         for (TableState table : flow.getTables()) {

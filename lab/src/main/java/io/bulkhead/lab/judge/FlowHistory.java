@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -173,6 +175,23 @@ final class FlowHistory {
         return refused != null
                 && findRequestUs(request -> request.sentUs() > refused.sentUs()) > toUs
                 && findStateUs(state -> state.timeUs() > fromUs && state.state() != FlowState.REFUSED) > toUs;
+    }
+
+    /** Returns each time at which the client saw the flow become preempted. */
+    LongStream streamPreemptionTimesUs() {
+        return IntStream.range(0, states.size())
+                .filter(index -> isPreempted(states.get(index)) && (index == 0 || !isPreempted(states.get(index - 1))))
+                .mapToLong(index -> states.get(index).timeUs());
+    }
+
+    /** Returns whether the flow showed as preempted at {@code timeUs}, or began to within a grace period of it. */
+    boolean showsPreemption(long timeUs) {
+        return isPreempted(findStateAt(timeUs))
+                || streamPreemptionTimesUs().anyMatch(startUs -> Math.abs(startUs - timeUs) <= Tolerances.GRACE_US);
+    }
+
+    private static boolean isPreempted(@Nullable StateRecord state) {
+        return state != null && state.state() == FlowState.REFUSED && "preempted".equals(state.reason());
     }
 
     /** Returns the time of the first state that matches. */

@@ -58,6 +58,7 @@ public final class Judge {
             new TableCheck(run).check(direction);
         });
         new RelatedPathsCheck(run).check();
+        new PreemptionCheck(run).check();
         packetCheck.checkSampling(scenario.durationMs());
         new CapacityCheck(run).check();
         Set<FlowHistory> falselyRefused = new RefusalCheck(run).check();

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * How fast a run was. docs/judge.md defines each measure.
+ * How fast a run was. The package's Javadoc defines each measure.
  *
  * @param installedCount the flows that end installed
  * @param requestToAcknowledged over the operator changes after time 0

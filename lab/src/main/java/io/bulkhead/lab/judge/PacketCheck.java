@@ -8,6 +8,7 @@ import io.bulkhead.lab.evidence.PacketRecord.Outcome;
 import io.bulkhead.lab.workload.TrafficSample;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Receivers;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ final class PacketCheck {
 
     /** Nine tenths of the 20 packets a second that a sampled flow sends. */
     private static final int MIN_SAMPLED_PACKETS_PER_SECOND = 18;
+
+    /** How long a starved sender may pause between two packets of a record. */
+    private static final long COPY_TOLERANCE_US = 1_000_000;
 
     private final Run run;
     private final Findings violations;
@@ -53,21 +57,39 @@ final class PacketCheck {
                 // The meter, and a switch that is down, drop a packet before it is copied.
                 if (paths.get(index).id().equals(packets.pathId())
                         && !packets.links().isEmpty()) {
-                    LongStream.of(packets.firstSentUs(), packets.lastSentUs())
+                    streamCopyTimesUs(packets)
                             .filter(timeUs -> timeUs > table.startUs() + CLOCK_SLACK_US && timeUs < toUs)
-                            .filter(timeUs -> !hasPacket(flow, otherId, timeUs))
-                            .distinct()
-                            .forEach(timeUs -> violations.add(Violation.COPY_MISSING, flow, timeUs, "path " + otherId));
+                            .filter(timeUs -> !hasPacket(flow, otherId, timeUs, getToleranceUs(packets, timeUs)))
+                            .findFirst()
+                            .ifPresent(
+                                    timeUs -> violations.add(Violation.COPY_MISSING, flow, timeUs, "path " + otherId));
                 }
             }
         }
     }
 
-    private static boolean hasPacket(FlowHistory flow, String pathId, long sentUs) {
+    /** A record can span the whole run, so its first and last packet do not stand for the other path's copies. */
+    private static LongStream streamCopyTimesUs(PacketRecord packets) {
+        return LongStream.concat(
+                LongStream.iterate(
+                        packets.firstSentUs(),
+                        timeUs -> timeUs < packets.lastSentUs(),
+                        timeUs -> timeUs + COPY_TOLERANCE_US),
+                LongStream.of(packets.lastSentUs()));
+    }
+
+    /** Only the first and the last packet of a record have a known time. */
+    private static long getToleranceUs(PacketRecord packets, long timeUs) {
+        return timeUs == packets.firstSentUs() || timeUs == packets.lastSentUs()
+                ? 0
+                : COPY_TOLERANCE_US + (packets.lastSentUs() - packets.firstSentUs()) / packets.count();
+    }
+
+    private static boolean hasPacket(FlowHistory flow, String pathId, long sentUs, long toleranceUs) {
         return flow.getPackets().stream()
                 .anyMatch(packets -> pathId.equals(packets.pathId())
-                        && packets.firstSentUs() <= sentUs
-                        && sentUs <= packets.lastSentUs());
+                        && packets.firstSentUs() - toleranceUs <= sentUs
+                        && sentUs <= packets.lastSentUs() + toleranceUs);
     }
 
     /** Without enough packets, the absence of losses would mean nothing. */
@@ -79,10 +101,10 @@ final class PacketCheck {
                                 .allMatch(revision -> TrafficSample.hasBandwidth(revision.flow())))
                 .toList();
         long sampledCount = steadyFlows.stream()
-                .mapToLong(flow -> flow.getPackets().stream()
-                        .mapToLong(PacketRecord::count)
-                        .sum())
-                .filter(packetCount -> packetCount >= MIN_SAMPLED_PACKETS_PER_SECOND * durationMs / 1000)
+                .filter(flow -> flow.getPackets().stream()
+                                .mapToLong(PacketRecord::count)
+                                .sum()
+                        >= MIN_SAMPLED_PACKETS_PER_SECOND * computeRecordedMs(flow, durationMs) / 1000)
                 .count();
         int expectedCount = Math.min(MIN_SAMPLED_FLOW_COUNT, steadyFlows.size());
         if (sampledCount < expectedCount) {
@@ -90,6 +112,19 @@ final class PacketCheck {
                     Violation.TOO_FEW_PACKETS,
                     sampledCount + " flows sent 20 packets a second; expected " + expectedCount);
         }
+    }
+
+    /** A stream's ingress entry makes no copy for a receiver without a path, so no packet of that time has a record. */
+    private static long computeRecordedMs(FlowHistory flow, long durationMs) {
+        if (!Receivers.isReceiverId(flow.getId())) {
+            return durationMs;
+        }
+        return flow.getTables().stream()
+                        .filter(table -> table.active() != null)
+                        .mapToLong(table ->
+                                Math.max(0, Math.min(table.endUs(), 1000 * durationMs) - Math.max(table.startUs(), 0)))
+                        .sum()
+                / 1000;
     }
 
     private void checkPacket(FlowHistory flow, PacketRecord packet, long timeUs) {
@@ -162,6 +197,12 @@ final class PacketCheck {
                         || run.isDamaged(flow, path.id(), lossUs)
                         || flow.isMatchWithdrawn(timeUs)
                         || flow.isMatchWithdrawn(lossUs)
+                        || (packet.pathId() == null
+                                && run.mayBePreempted(
+                                        flow,
+                                        flow.getTableAt(timeUs).active() == null
+                                                ? flow.getTableAt(timeUs).startUs()
+                                                : timeUs))
                         || flow.hasStateAt(toUs, FlowState.REFUSED)
                         || flow.hasStateAt(fromUs, FlowState.REFUSED)
                         || (packet.pathId() == null && findPath(flow, null, fromUs) == null)

@@ -8,6 +8,7 @@ import io.bulkhead.lab.flat.FlatNetwork;
 import io.bulkhead.lab.flat.FlatSearch;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /** A flow stays refused only if a search of the whole network finds no compliant paths in the capacity that is left. */
 final class RefusalCheck {
@@ -35,7 +37,7 @@ final class RefusalCheck {
 
     private record Refusal(FlowHistory history, FlowSpec flow) {}
 
-    private record Verdict(FlowHistory history, FlatSearch.Result witness) {}
+    private record Verdict(FlowHistory history, FlatSearch.Result counterexample) {}
 
     private final Run run;
     private final FlatNetwork network;
@@ -60,18 +62,52 @@ final class RefusalCheck {
     Set<FlowHistory> check() {
         Set<FlowHistory> reported = report(
                 Violation.FALSE_REFUSAL,
-                searchWitnesses(
+                searchCounterexamples(
                         run.flows(), Tolerances.CLOCK_SLACK_US, 0, Tolerances.CLOCK_SLACK_US, TOTAL_SEARCH_BUDGET),
                 0);
         List<FlowHistory> settled =
                 run.flows().stream().filter(flow -> !run.isUnsettled(flow)).toList();
         Set<FlowHistory> falseAtEnd = report(
                 Violation.FALSE_REFUSAL,
-                searchWitnesses(settled, NEVER, run.getSettledUs(), run.endUs(), TOTAL_SEARCH_BUDGET),
+                searchCounterexamples(settled, NEVER, run.getSettledUs(), run.endUs(), TOTAL_SEARCH_BUDGET),
                 run.endUs());
         reported.addAll(falseAtEnd);
         checkDuringRun(reported);
+        checkPreemptions(
+                settled.stream().filter(flow -> !falseAtEnd.contains(flow)).toList());
         return falseAtEnd;
+    }
+
+    /** Reports the flows that end without a path, and would fit in place of less urgent, preemptible ones. */
+    private void checkPreemptions(List<FlowHistory> settled) {
+        long fromUs = run.getSettledUs();
+        for (int priority = 1; priority <= FlowSpecs.MAX_PRIORITY; priority++) {
+            int urgentPriority = priority;
+            Predicate<FlowHistory> isPreemptible = flow -> flow.getPossibleFlows(fromUs, run.endUs()).stream()
+                    .allMatch(spec -> spec.getPreemptible()
+                            && spec.getPriority() < urgentPriority
+                            && !run.faults().lacksController(spec, fromUs, run.endUs()));
+            List<FlowHistory> refused = settled.stream()
+                    .filter(flow ->
+                            flow.getFinalTable().active() == null && flow.isRefusedThroughout(fromUs, run.endUs()))
+                    .filter(flow -> flow.getPossibleFlows(fromUs, run.endUs()).stream()
+                            .allMatch(spec -> spec.getPriority() == urgentPriority && !spec.getPinned()))
+                    .toList();
+            if (!refused.isEmpty()
+                    && run.flows().stream()
+                            .anyMatch(flow -> !flow.getRevisions().isEmpty() && isPreemptible.test(flow))) {
+                report(
+                        Violation.PREEMPTION_MISSED,
+                        searchCounterexamples(
+                                refused,
+                                NEVER,
+                                fromUs,
+                                run.endUs(),
+                                TOTAL_SEARCH_BUDGET / FlowSpecs.MAX_PRIORITY,
+                                isPreemptible),
+                        run.endUs());
+            }
+        }
     }
 
     /** Examines consecutive grace periods. The searches share one budget, and one that exhausts its part is no finding. */
@@ -83,24 +119,25 @@ final class RefusalCheck {
             List<FlowHistory> refused = run.flows().parallelStream()
                     .filter(flow -> !reported.contains(flow) && flow.isRefusedThroughout(fromUs, toUs))
                     .toList();
-            List<Verdict> witnessed =
-                    searchWitnesses(refused, toUs, fromUs, toUs, (int) (TOTAL_SEARCH_BUDGET * stepUs / run.endUs()))
+            List<Verdict> falseRefusals =
+                    searchCounterexamples(
+                                    refused, toUs, fromUs, toUs, (int) (TOTAL_SEARCH_BUDGET * stepUs / run.endUs()))
                             .stream()
-                            .filter(verdict -> !verdict.witness().paths().isEmpty())
+                            .filter(verdict -> !verdict.counterexample().paths().isEmpty())
                             .toList();
-            reported.addAll(report(Violation.FALSE_REFUSAL_DURING_RUN, witnessed, toUs));
+            reported.addAll(report(Violation.FALSE_REFUSAL_DURING_RUN, falseRefusals, toUs));
         }
     }
 
     private Set<FlowHistory> report(Violation kind, List<Verdict> verdicts, long timeUs) {
         Set<FlowHistory> falselyRefused = new HashSet<>();
         for (Verdict verdict : verdicts) {
-            List<int[]> paths = verdict.witness().paths();
+            List<int[]> paths = verdict.counterexample().paths();
             if (!paths.isEmpty()) {
                 falselyRefused.add(verdict.history());
                 String links = paths.stream().map(network::getLinkIds).toList().toString();
                 run.violations().add(kind, verdict.history(), timeUs, "it fits on " + links);
-            } else if (!verdict.witness().isConclusive()) {
+            } else if (!verdict.counterexample().isConclusive()) {
                 run.undetermined().add(kind, verdict.history(), timeUs, "the search budget ran out");
             }
         }
@@ -115,8 +152,8 @@ final class RefusalCheck {
     Set<FlowHistory> findJustifiedRefusals(List<FlowHistory> flows, long timeUs) {
         Set<FlowHistory> justified = new HashSet<>();
         for (Verdict verdict :
-                searchWitnesses(flows, timeUs, timeUs - Tolerances.GRACE_US / 2, timeUs, TOTAL_SEARCH_BUDGET)) {
-            if (verdict.witness().paths().isEmpty()) {
+                searchCounterexamples(flows, timeUs, timeUs - Tolerances.GRACE_US / 2, timeUs, TOTAL_SEARCH_BUDGET)) {
+            if (verdict.counterexample().paths().isEmpty()) {
                 justified.add(verdict.history());
             }
         }
@@ -124,8 +161,19 @@ final class RefusalCheck {
     }
 
     /** Searches, for the flows that are refused at {@code stateUs}, what was available throughout the range. */
-    private List<Verdict> searchWitnesses(
+    private List<Verdict> searchCounterexamples(
             List<FlowHistory> flows, long stateUs, long fromUs, long toUs, int totalBudget) {
+        return searchCounterexamples(flows, stateUs, fromUs, toUs, totalBudget, flow -> false);
+    }
+
+    /** The reservations of the directions that satisfy {@code isFree} count as free. */
+    private List<Verdict> searchCounterexamples(
+            List<FlowHistory> flows,
+            long stateUs,
+            long fromUs,
+            long toUs,
+            int totalBudget,
+            Predicate<FlowHistory> isFree) {
         List<Refusal> refusals = new ArrayList<>();
         for (FlowHistory history : flows) {
             FlowSpec flow = history.findFlowInState(stateUs, FlowState.REFUSED);
@@ -136,7 +184,7 @@ final class RefusalCheck {
         if (refusals.isEmpty()) {
             return List.of();
         }
-        long[] freeKbps = computeFreeCapacity(fromUs, toUs);
+        long[] freeKbps = computeFreeCapacity(fromUs, toUs, isFree);
         int budget = Math.max(MIN_SEARCH_BUDGET, Math.min(totalBudget / refusals.size(), MAX_SEARCH_BUDGET));
         return FlatSearch.mapInParallel(network, refusals, Refusal::flow, (refusal, search) -> {
             FlowSpec flow = refusal.flow();
@@ -214,7 +262,7 @@ final class RefusalCheck {
     }
 
     /** An arc that was down, or that leads into an impaired domain, has a hugely negative capacity. */
-    private long[] computeFreeCapacity(long fromUs, long toUs) {
+    private long[] computeFreeCapacity(long fromUs, long toUs, Predicate<FlowHistory> isFree) {
         long[] freeKbps = new long[network.getArcCount()];
         for (int arc = 0; arc < freeKbps.length; arc++) {
             boolean isUnusable = run.faults().getLinkDown(arc).overlaps(fromUs, toUs)
@@ -222,7 +270,7 @@ final class RefusalCheck {
             freeKbps[arc] = isUnusable ? Long.MIN_VALUE / 2 : network.getCapacityKbps(arc);
         }
         AtomicLongArray reservedKbps = new AtomicLongArray(freeKbps.length);
-        run.listDirections().parallelStream().forEach(flow -> {
+        run.listDirections().parallelStream().filter(isFree.negate()).forEach(flow -> {
             long bandwidthKbps = getGreatestBandwidthKbps(flow, fromUs, toUs);
             getReservedArcs(flow, fromUs, toUs).forEach(arc -> reservedKbps.addAndGet(arc, bandwidthKbps));
         });

@@ -73,13 +73,21 @@ record Run(
         return endUs - GRACE_US;
     }
 
-    /** Returns whether a request, or a cut of the flow's paths, came too late in the run to be finished. */
+    /** Returns whether a request, a preemption, or a cut of the flow's paths came too late in the run to be finished. */
     boolean isUnsettled(FlowHistory flow) {
         long settledUs = getSettledUs();
         return flow.findRequestUs(request -> request.sentUs() > settledUs) != Tolerances.NEVER
+                || (flow.getFinalTable().startUs() > settledUs && mayBePreempted(flow, endUs))
                 || flow.getTableAt(settledUs).getPaths().stream()
                         .anyMatch(
                                 path -> faults.isUp(path, settledUs) && faults.findFailureUs(path, settledUs) <= endUs);
+    }
+
+    /** Returns whether preemption explains a change of the flow's paths at {@code timeUs}. The client may not see the last ones. */
+    boolean mayBePreempted(FlowHistory flow, long timeUs) {
+        return flow.getPossibleFlows(timeUs, timeUs).stream().anyMatch(FlowSpec::getPreemptible)
+                && (flow.showsPreemption(timeUs)
+                        || (timeUs > getSettledUs() && new PreemptionCheck(this).hasUrgentFlow(flow, timeUs)));
     }
 
     /** Returns where to report that {@code flow} is unfinished at the end. */

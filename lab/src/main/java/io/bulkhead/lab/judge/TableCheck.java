@@ -21,7 +21,7 @@ final class TableCheck {
 
     void check(FlowHistory flow) {
         Map<String, List<String>> linksByPathId = new HashMap<>();
-        TracedPath previousActive = null;
+        List<TracedPath> previousPaths = List.of();
         for (TableState table : flow.getTables()) {
             long timeUs = table.startUs();
             for (TracedPath path : table.getPaths()) {
@@ -33,18 +33,31 @@ final class TableCheck {
                     violations.add(Violation.PATH_ID_REUSED, flow, timeUs, "path " + path.id() + " has other links");
                 }
             }
-            if (previousActive != null
-                    && table.active() == null
-                    && !run.isDamaged(flow, previousActive.id(), timeUs)
-                    && !flow.isMatchWithdrawn(timeUs)) {
-                violations.add(Violation.HEALTHY_PATH_REMOVED, flow, timeUs, "path " + previousActive.id());
-            }
-            previousActive = table.active();
+            checkRemovals(flow, previousPaths, table);
+            previousPaths = table.listActivePaths();
         }
         for (StateRecord state : flow.getStates()) {
             // paths.jsonl need not go back before time 0.
             if (state.timeUs() > 0 && state.state() == FlowState.INSTALLED && !hadCompletePath(flow, state)) {
                 violations.add(Violation.INSTALLED_BEFORE_PATH, flow, state.timeUs(), "revision " + state.revision());
+            }
+        }
+    }
+
+    /** A healthy path that carries packets must not leave the flow without paths, or with only its damaged other copy. */
+    private void checkRemovals(FlowHistory flow, List<TracedPath> previousPaths, TableState table) {
+        long timeUs = table.startUs();
+        for (TracedPath removed : previousPaths) {
+            boolean isReplaced = table.listActivePaths().stream()
+                    .anyMatch(path -> path.id().equals(removed.id())
+                            || previousPaths.stream()
+                                    .noneMatch(previous -> previous.id().equals(path.id()))
+                            || !run.isDamaged(flow, path.id(), timeUs - 2 * CLOCK_SLACK_US));
+            if (!isReplaced
+                    && !run.isDamaged(flow, removed.id(), timeUs)
+                    && !flow.isMatchWithdrawn(timeUs)
+                    && !run.mayBePreempted(flow, timeUs)) {
+                violations.add(Violation.HEALTHY_PATH_REMOVED, flow, timeUs, "path " + removed.id());
             }
         }
     }

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 final class RerouteTimeline {
     private static final String PREFIX = "bulkhead_reroute_";
     private static final Pattern PHASE_COUNT = Pattern.compile("phase_flows\\{phase=\"(\\w+)\"}");
-    private static final List<String> FRACTIONS = List.of("0.01", "0.5", "0.99");
+    private static final List<String> FRACTIONS = List.of("0.01", "0.5", "0.9", "0.99", "1.0");
 
     /** The parent's timestamp is truncated to milliseconds, and so is the cut's. */
     private static final long CLOCK_TOLERANCE_MS = 2;
@@ -64,7 +64,7 @@ final class RerouteTimeline {
         List<String> lines = new ArrayList<>();
         lines.add("The parent's timeline of its last reroute, in ms since the cut (first report at " + detectionMs
                 + "):");
-        lines.add("  %-10s %8s %7s %7s %7s".formatted("phase", "flows", "p1", "p50", "p99"));
+        lines.add("  %-10s %8s %7s %7s %7s %7s %7s".formatted("phase", "flows", "p1", "p50", "p90", "p99", "last"));
         listPhases().stream()
                 .sorted(Comparator.comparingLong(phase -> getPhaseMs(phase, "0.5")))
                 .forEach(phase -> lines.add(formatPhase(phase, detectionMs)));

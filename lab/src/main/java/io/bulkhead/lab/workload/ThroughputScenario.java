@@ -3,6 +3,7 @@ package io.bulkhead.lab.workload;
 import io.bulkhead.model.FlowSpec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -50,8 +51,14 @@ public final class ThroughputScenario {
         return List.copyOf(steps);
     }
 
-    /** Changes the first third of the flows in turn. The others are bystanders. */
-    public Scenario generate(Workload workload, long seed) {
+    /**
+     * Changes the first third of the flows in turn. The others are bystanders, apart from the last 1%: {@code hotShare} of all
+     * changes modify one of those at random, so a change often overtakes the one before.
+     */
+    public Scenario generate(Workload workload, double hotShare, long seed) {
+        if (!(hotShare >= 0 && hotShare <= 1)) {
+            throw new IllegalArgumentException("hot-share=" + hotShare + "; expected 0 to 1");
+        }
         if (workload.flows().isEmpty()) {
             throw new IllegalArgumentException("the workload has no flows to change");
         }
@@ -60,11 +67,22 @@ public final class ThroughputScenario {
         Queue<FlowSpec> unchanged = new ArrayDeque<>(flows.subList(0, (flows.size() + 2) / 3));
         Queue<FlowSpec> changed = new ArrayDeque<>();
         int maxChangedCount = unchanged.size() / 4;
+        List<FlowSpec> hotFlows = flows.subList(flows.size() - flows.size() / 100, flows.size());
+        BitSet modifiedHotFlows = new BitSet();
         List<Change> changes = new ArrayList<>();
         for (Step step : steps) {
             for (long index = 0; index < step.getChangeCount(); index++) {
                 long atMs = step.startMs() + index * 60_000 / step.changesPerMinute();
-                if (changed.size() > maxChangedCount) {
+                if (hotShare > 0 && !hotFlows.isEmpty() && random.nextDouble() < hotShare) {
+                    int hotIndex = random.nextInt(hotFlows.size());
+                    FlowSpec flow = hotFlows.get(hotIndex);
+                    modifiedHotFlows.flip(hotIndex);
+                    changes.add(Change.put(
+                            atMs,
+                            modifiedHotFlows.get(hotIndex)
+                                    ? RandomScenario.modifyFlow(flow, workload.network(), random)
+                                    : flow));
+                } else if (changed.size() > maxChangedCount) {
                     changes.add(Change.put(atMs, changed.element()));
                     unchanged.add(changed.remove());
                 } else {

@@ -18,14 +18,17 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FlatSearchTest {
     private static final int SWITCH_COUNT = 8;
     private static final int DOMAIN_COUNT = 5;
 
-    @Test
-    void agreesWithExhaustiveSearch() {
+    /** Each flow goes from switch 0 to switch 1. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void agreesWithExhaustiveSearch(int rootSwitch) {
         int feasibleCount = 0;
         for (int seed = 0; seed < 3000; seed++) {
             Random random = new Random(seed);
@@ -39,7 +42,8 @@ class FlatSearchTest {
                     .anyMatch(a -> flow.getDiversityCount() == 0
                             || candidates.stream().anyMatch(b -> areDiverse(network, flow, a, b)));
 
-            FlatSearch.Result result = new FlatSearch(network, 1).findPaths(flow, arc -> arc != unusableArc, 100_000);
+            FlatSearch.Result result =
+                    new FlatSearch(network, rootSwitch).findPaths(flow, arc -> arc != unusableArc, 100_000);
 
             List<int[]> paths = result.paths();
             assertThat(result.isConclusive()).isTrue();

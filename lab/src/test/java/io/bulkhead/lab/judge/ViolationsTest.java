@@ -165,7 +165,7 @@ class ViolationsTest {
     }
 
     @Test
-    void compromiseExcusesOnlyTheFlowsThatCrossTheDomain() {
+    void compromiseExemptsOnlyTheFlowsThatCrossTheDomain() {
         run.install(createFlow("g"), VIA_B, null)
                 .addEvent(5000, new Action.Compromise("a", Behavior.BLACKHOLE, null, Lie.Costs.NEAR_ZERO))
                 .addPacket("f", 5100, "1", DROPPED, "sa");
@@ -226,6 +226,15 @@ class ViolationsTest {
             case BYSTANDER_PATH_CHANGED -> run.setPaths("f", 5000, VIA_B, null);
             case BYSTANDER_PACKET_LOST -> run.addPacket("f", 5000, "1", NO_RULE, "sa");
             case FALSE_REFUSAL -> run.refuse(createFlow("g").addDiversity(Diversity.SRLG));
+            case PREEMPTED_WITHOUT_CONSENT ->
+                apply(() -> run.states.add(new StateRecord(5_000_000, "f", 1, REFUSED, "preempted")));
+            case PREEMPTED_WITHOUT_NEED ->
+                apply(() -> run.install(createFlow("g").setPreemptible(true), VIA_B, null)
+                        .states
+                        .add(new StateRecord(5_000_000, "g", 1, REFUSED, "preempted")));
+            case PREEMPTION_MISSED ->
+                run.install(createFlow("g").setPreemptible(true), VIA_B, null)
+                        .refuse(createFlow("h").setPriority(1).addExcludeDomains("c"));
             case DIRECTIONS_DIFFER ->
                 run.install(createFlow("g").setBidirectional(true), VIA_B, null).setReversePath("g", -500, VIA_C);
             case GROUP_NOT_DIVERSE ->

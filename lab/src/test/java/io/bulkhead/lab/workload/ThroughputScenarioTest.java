@@ -19,7 +19,7 @@ class ThroughputScenarioTest {
                 .workload();
 
         List<Change> changes = new ThroughputScenario(List.of(6_000, 60_000), 2)
-                .generate(workload, 1)
+                .generate(workload, 0, 1)
                 .changes();
 
         assertThat(changes)
@@ -32,6 +32,19 @@ class ThroughputScenarioTest {
             flows.compute(change.flowId(), (id, previous) -> change.flow());
             assertThat(flows).hasSizeBetween(109, 120);
         }
+    }
+
+    @Test
+    void sendsTheHotShareToOnePercentOfTheFlows() {
+        Workload workload = WorkloadGenerator.generate(new TopologyOptions(4, 32), new TrafficOptions(200, 0, 0), 1)
+                .workload();
+        List<String> hotIds =
+                workload.flows().subList(198, 200).stream().map(FlowSpec::getId).toList();
+        assertThat(new ThroughputScenario(List.of(60_000), 1)
+                        .generate(workload, 0.3, 1)
+                        .changes())
+                .filteredOn(change -> hotIds.contains(change.flowId()))
+                .hasSizeBetween(250, 350);
     }
 
     @Test

@@ -23,8 +23,8 @@ import java.util.function.Function;
  * IllegalArgumentException} that names the file.
  */
 public final class JsonFiles {
-    /** A network of 6,000 switches takes about 5 MiB. */
-    private static final int MAX_OBJECT_MIB = 64;
+    /** A network of 6,000 switches takes about 8 MiB, and one of 60,000 about 80. */
+    private static final int MAX_OBJECT_MIB = 256;
 
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)

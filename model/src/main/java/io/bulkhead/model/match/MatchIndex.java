@@ -2,12 +2,14 @@ package io.bulkhead.model.match;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds an overlapping {@link Selector} without a scan. It is a decision tree: each inner node divides its selectors by one
+ * Finds an overlapping {@link Selector} without a scan. Each pair of names has a decision tree: each inner node divides its selectors by one
  * bit, which they require to be 0, require to be 1, or ignore. A search skips a node if it contradicts a bit that all the
  * node's selectors require.
  */
@@ -26,7 +28,7 @@ public final class MatchIndex<T> {
         final long[] commonZeros = createFullMasks();
 
         /** Empty in an inner node. */
-        List<Entry<T>> entries = new ArrayList<>();
+        List<Entry<T>> entries = new ArrayList<>(1);
 
         /** Empty in a leaf. */
         List<Node<T>> children = List.of();
@@ -128,29 +130,37 @@ public final class MatchIndex<T> {
         }
     }
 
-    private final Node<T> root = new Node<>();
+    /** By {@link Selector#hashNames}. No tree is empty. */
+    private final Map<Long, Node<T>> roots = new HashMap<>();
 
     public boolean isEmpty() {
-        return root.size == 0;
+        return roots.isEmpty();
     }
 
     /** The selectors may overlap those of other owners. */
     public void addOwner(List<Selector> selectors, T owner) {
-        selectors.forEach(selector -> root.addEntry(new Entry<>(selector, owner)));
+        for (Selector selector : selectors) {
+            roots.computeIfAbsent(selector.hashNames(), unused -> new Node<>()).addEntry(new Entry<>(selector, owner));
+        }
     }
 
     /** Returns whether {@code owner} was added with {@code selectors}. */
     public boolean removeOwner(List<Selector> selectors, T owner) {
         boolean isRemoved = false;
         for (Selector selector : selectors) {
-            isRemoved |= root.removeEntry(new Entry<>(selector, owner));
+            Node<T> root = roots.get(selector.hashNames());
+            isRemoved |= root != null && root.removeEntry(new Entry<>(selector, owner));
+            if (root != null && root.size == 0) {
+                roots.remove(selector.hashNames());
+            }
         }
         return isRemoved;
     }
 
     /** Returns some accepted owner whose selectors overlap {@code selector}. */
     public @Nullable T findOwner(Selector selector, Predicate<T> isAccepted) {
-        return root.findOwner(selector, isAccepted);
+        Node<T> root = roots.get(selector.hashNames());
+        return root == null ? null : root.findOwner(selector, isAccepted);
     }
 
     public boolean hasOwner(List<Selector> selectors, Predicate<T> isAccepted) {

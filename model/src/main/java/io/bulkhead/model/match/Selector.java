@@ -18,8 +18,8 @@ import java.util.List;
  */
 public record Selector(
         String source, String destination, long addresses, long addressMask, int service, int serviceMask) {
-    /** The words of {@link #getValue}: a hash of the names, the addresses and the service. */
-    static final int WORD_COUNT = 3;
+    /** The words of {@link #getValue}: the addresses and the service. */
+    static final int WORD_COUNT = 2;
 
     private static final int ETHERNET = 1 << 24;
     private static final int PROTOCOL_MASK = 0xff << Short.SIZE;
@@ -119,19 +119,16 @@ public record Selector(
     }
 
     private long getValue(int word) {
-        return switch (word) {
-            case 0 -> joinInts(source.hashCode(), destination.hashCode());
-            case 1 -> addresses;
-            default -> service;
-        };
+        return word == 0 ? addresses : service;
     }
 
     private long getMask(int word) {
-        return switch (word) {
-            case 0 -> -1;
-            case 1 -> addressMask;
-            default -> Integer.toUnsignedLong(serviceMask);
-        };
+        return word == 0 ? addressMask : Integer.toUnsignedLong(serviceMask);
+    }
+
+    /** Names that differ in one digit have close hash codes, which the multiplication spreads. */
+    long hashNames() {
+        return source.hashCode() * 0x9e3779b97f4a7c15L + destination.hashCode();
     }
 
     private static long joinInts(int high, int low) {

@@ -139,12 +139,31 @@ class NetworkFileTest {
     void refusesAFileAboveTheSizeLimit() throws IOException {
         Path file = directory.resolve("network.json.gz");
         try (OutputStream output = InputFiles.create(file)) {
-            output.write((NETWORK + " ".repeat(64 << 20)).getBytes(StandardCharsets.UTF_8));
+            writePaddedNetwork(output, 256);
         }
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> NetworkFile.read(file))
-                .withMessageContaining("exceeds 64 MiB");
+                .withMessageContaining("exceeds 256 MiB");
+    }
+
+    @Test
+    void readsAFileOfTheSizeOf400Domains() throws IOException {
+        Path file = directory.resolve("network.json.gz");
+        try (OutputStream output = InputFiles.create(file)) {
+            writePaddedNetwork(output, 80);
+        }
+
+        assertThat(NetworkFile.read(file).links())
+                .isEqualTo(readNetwork(NETWORK).links());
+    }
+
+    private static void writePaddedNetwork(OutputStream output, int paddingMib) throws IOException {
+        output.write(NETWORK.getBytes(StandardCharsets.UTF_8));
+        byte[] padding = " ".repeat(1 << 20).getBytes(StandardCharsets.UTF_8);
+        for (int count = 0; count < paddingMib; count++) {
+            output.write(padding);
+        }
     }
 
     private Network readNetwork(String json) throws IOException {

@@ -34,6 +34,7 @@ public final class ChangeSet {
 
     final List<byte[]> meterWrites = new ArrayList<>();
     final List<byte[]> entryWrites = new ArrayList<>();
+    final List<byte[]> meterRaises = new ArrayList<>();
     final List<byte[]> entryDeletions = new ArrayList<>();
     final List<byte[]> meterDeletions = new ArrayList<>();
     final List<MeteredRule> modifiedRules = new ArrayList<>();
@@ -54,7 +55,17 @@ public final class ChangeSet {
     public List<byte[]> toMessages() {
         List<byte[]> messages = new ArrayList<>();
         addPhase(meterWrites, messages);
-        addPhase(entryWrites, messages);
+        // A stage precedes the active entry that passes packets to it.
+        List<byte[]> stages = entryWrites.stream().filter(RateStages::isStage).toList();
+        addPhase(stages, messages);
+        addPhase(
+                stages.isEmpty()
+                        ? entryWrites
+                        : entryWrites.stream()
+                                .filter(entry -> !RateStages.isStage(entry))
+                                .toList(),
+                messages);
+        addPhase(meterRaises, messages);
         addPhase(entryDeletions, messages);
         addPhase(meterDeletions, messages);
         return messages;

@@ -56,6 +56,7 @@ public final class DesiredTables {
     private static final long STREAM_KEYS = 1L << 58;
     private static final long CLASSIFIER_KEYS = 1L << 59;
     private static final long CLASSIFIED_INGRESS_KEYS = 1L << 60;
+    private static final long STAGE_KEYS = CLASSIFIED_INGRESS_KEYS | 1L << 59;
     private static final long HOP_KEYS = 1L << 61;
     private static final long STREAM_HOP_BIT = 1L << 59;
     private static final long DORMANT_HOP_KEYS = HOP_KEYS | 1L << 60;
@@ -91,6 +92,7 @@ public final class DesiredTables {
     private final RateMeters rateMeters;
     private final InlineExits inlineExits;
     private final Classifiers classifiers;
+    private final RateStages stages;
     private final StreamReceivers receivers = new StreamReceivers();
     private final Long2ObjectOpenHashMap<Rule> countedEntriesByMeter = new Long2ObjectOpenHashMap<>();
     private long nextSerialNumber;
@@ -100,6 +102,7 @@ public final class DesiredTables {
         pipeline = new Pipeline(layout);
         inlineExits = new InlineExits(layout);
         classifiers = new Classifiers(layout, rules, CLASSIFIER_KEYS);
+        stages = new RateStages(pipeline, rules, STAGE_KEYS);
         List<byte[]> fixedEntries = new ArrayList<>();
         List<byte[]> fixedMeters = new ArrayList<>();
         pipeline.compileFixedState(fixedEntries::add, fixedMeters::add);
@@ -256,34 +259,36 @@ public final class DesiredTables {
     public IngressRules compileIngress(
             FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
         FlowIngress flow = new FlowIngress(match, queueClass, rateKbps, active, standby);
-        return compileFlows(List.of(flow));
-    }
-
-    /** The flows have the same packets, and one meter. It has their lowest rate, so that no copy exceeds its reservation. */
-    private IngressRules compileFlows(List<FlowIngress> flows) {
-        FlowIngress flow = flows.get(0);
-        long rateKbps = flow.rateKbps();
-        for (FlowIngress other : flows) {
-            rateKbps = Math.min(rateKbps, other.rateKbps());
-        }
-        long key = getIngressKey(flow.match());
+        long key = getIngressKey(match);
         byte[] meter = Meters.createRuleMeter(QueueModel.getFlowLimit(rateKbps));
-        if (flows.size() == 1 && flow.needsNoTags()) {
-            IngressEntry standby = flow.second();
+        if (flow.needsNoTags()) {
             return new IngressRules(
                     key,
                     flow,
-                    createIngressRule(flow.match(), flow.queueClass(), flow.first(), meter),
-                    standby == null ? null : createIngressRule(flow.match(), flow.queueClass(), standby, null));
+                    createIngressRule(match, queueClass, active, meter),
+                    standby == null ? null : createIngressRule(match, queueClass, standby, null));
         }
-        List<Copy> activeCopies = new ArrayList<>();
-        List<Copy> standbyCopies = new ArrayList<>();
-        flows.forEach(each -> each.addCopies(activeCopies, standbyCopies));
         return new IngressRules(
                 key,
                 flow,
-                createCopyRule(activeCopies, meter),
-                standbyCopies.isEmpty() ? null : createCopyRule(standbyCopies, null));
+                createCopyRule(FlowIngress.listActiveCopies(List.of(flow)), meter),
+                createStandbyRule(List.of(flow)));
+    }
+
+    /** The {@code flows} are the receivers of one stream, and have one active entry. */
+    private void stageReceivers(long key, List<FlowIngress> flows) {
+        FlowIngress flow = flows.get(0);
+        if (flows.size() == 1) {
+            stages.removeStages(key);
+            stageIngress(compileIngress(flow.match(), flow.queueClass(), flow.rateKbps(), flow.first(), flow.second()));
+        } else {
+            stageIngress(new IngressRules(key, flow, stages.putStages(key, flows), createStandbyRule(flows)));
+        }
+    }
+
+    private @Nullable Rule createStandbyRule(List<FlowIngress> flows) {
+        List<Copy> copies = FlowIngress.listStandbyCopies(flows);
+        return copies.isEmpty() ? null : createCopyRule(copies, null);
     }
 
     public void putIngress(
@@ -293,7 +298,11 @@ public final class DesiredTables {
 
     public void putIngress(IngressRules ingress) {
         FlowMatch match = ingress.flow.match();
-        stageIngress(match.findStreamHeader() == null ? ingress : compileFlows(receivers.putFlow(ingress.flow)));
+        if (match.findStreamHeader() == null) {
+            stageIngress(ingress);
+        } else {
+            stageReceivers(ingress.key, receivers.putFlow(ingress.flow));
+        }
         classifiers.putFlow(match);
     }
 
@@ -309,7 +318,7 @@ public final class DesiredTables {
         classifiers.removeFlow(match);
         List<FlowIngress> otherReceivers = receivers.removeFlow(match);
         if (!otherReceivers.isEmpty()) {
-            stageIngress(compileFlows(otherReceivers));
+            stageReceivers(key, otherReceivers);
             return;
         }
         rules.stage(key | STANDBY_BIT, null);
@@ -335,7 +344,7 @@ public final class DesiredTables {
         ChangeSet changes = new ChangeSet();
         rules.commit((key, oldRule, newRule) -> {
             if (newRule == null) {
-                deleteRule(requireNonNull(oldRule), changes);
+                deleteRule(key, requireNonNull(oldRule), changes);
                 inlineExits.removeRule(key);
             } else {
                 writeRule(key, oldRule, newRule, changes);
@@ -413,9 +422,10 @@ public final class DesiredTables {
     /** Returns the version of each flow's first path in the active ingress entries among {@code actualEntries}. */
     public static LongSet collectActiveVersions(List<byte[]> actualEntries) {
         LongSet versions = new LongOpenHashSet();
+        Map<Long, byte[]> stages = RateStages.indexStages(actualEntries);
         for (byte[] entry : actualEntries) {
             if (IngressMatches.isActiveIngress(entry)) {
-                RuleDecoder.addFirstVersions(entry, versions);
+                RuleDecoder.addFirstVersions(entry, stages, versions);
             }
         }
         return versions;
@@ -548,7 +558,11 @@ public final class DesiredTables {
     }
 
     private Rule createCopyRule(List<Copy> copies, byte @Nullable [] meter) {
-        return new Rule(copies.get(0).getId(), pipeline.compileCopies(meter != null, copies), meter, copies);
+        return new Rule(
+                copies.get(0).getId(),
+                pipeline.compileCopies(meter != null, copies, RateStages.NO_STAGE),
+                meter,
+                copies);
     }
 
     /** An active entry precedes its standby, among the staged and the committed rules alike. */
@@ -589,7 +603,13 @@ public final class DesiredTables {
         }
         if (rule.meter != null && (acceptedRule == null || isLimitChanged)) {
             byte[] meter = rule.createMeterMessage();
-            changes.meterWrites.add(hasMeter ? ChangeSet.toModification(meter) : meter);
+            // A receiver that keeps the lower rate must first leave the entry.
+            boolean isRaised = hasMeter
+                    && acceptedRule != null
+                    && acceptedRule.copies.size() > 1
+                    && MeterMods.findRate(meter) > MeterMods.findRate(requireNonNull(acceptedRule.meter));
+            (isRaised ? changes.meterRaises : changes.meterWrites)
+                    .add(hasMeter ? ChangeSet.toModification(meter) : meter);
         }
         if (acceptedRule == null || !Arrays.equals(acceptedRule.entry, rule.entry)) {
             byte[] entry = rule.createEntryMessage();
@@ -602,10 +622,12 @@ public final class DesiredTables {
         capacity.addDesiredMeters(rule.meter == null ? 0 : change);
     }
 
-    private void deleteRule(Rule rule, ChangeSet changes) {
+    private void deleteRule(long key, Rule rule, ChangeSet changes) {
         countRule(rule, -1);
         capacity.removeRejection(rule);
-        changes.entryDeletions.add(FlowMods.createDeletion(rule.entry));
+        // No packet reaches a standby while its flow has an active entry, so a switchover needs no barrier.
+        boolean isShadowed = rule.isStandby() && rules.findLatest(key & ~STANDBY_BIT) != null;
+        (isShadowed ? changes.entryWrites : changes.entryDeletions).add(FlowMods.createDeletion(rule.entry));
         if (rule.meter != null && rule.state.meterId != NO_METER) {
             countedEntriesByMeter.remove(rule.state.meterId);
             changes.meterDeletions.add(MeterMods.createDeletion(rule.state.meterId));

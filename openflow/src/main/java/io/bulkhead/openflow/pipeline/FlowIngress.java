@@ -2,6 +2,7 @@ package io.bulkhead.openflow.pipeline;
 
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +18,24 @@ record FlowIngress(
         return match.getReceiver() == 0 && (second == null || !second.isDuplicate());
     }
 
-    void addCopies(List<Copy> activeCopies, List<Copy> standbyCopies) {
-        activeCopies.add(new Copy(match, queueClass, first));
-        if (second != null) {
-            (second.isDuplicate() ? activeCopies : standbyCopies).add(new Copy(match, queueClass, second));
+    static List<Copy> listActiveCopies(List<FlowIngress> flows) {
+        List<Copy> copies = new ArrayList<>();
+        for (FlowIngress flow : flows) {
+            copies.add(new Copy(flow.match, flow.queueClass, flow.first));
+            if (flow.second != null && flow.second.isDuplicate()) {
+                copies.add(new Copy(flow.match, flow.queueClass, flow.second));
+            }
         }
+        return copies;
+    }
+
+    static List<Copy> listStandbyCopies(List<FlowIngress> flows) {
+        List<Copy> copies = new ArrayList<>();
+        for (FlowIngress flow : flows) {
+            if (flow.second != null && !flow.second.isDuplicate()) {
+                copies.add(new Copy(flow.match, flow.queueClass, flow.second));
+            }
+        }
+        return copies;
     }
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IngressMatches {
     private static final int STANDBY_PRIORITY = 200;
-    private static final int ACTIVE_PRIORITY = 201;
+    static final int ACTIVE_PRIORITY = 201;
 
     /** A packet can match one flow by its source port and another by its destination port, so priorities differ. */
     private static final int SOURCE_PORT_PRIORITY_OFFSET = -2;
@@ -37,7 +37,7 @@ final class IngressMatches {
     private static final int SOURCE_PORT_CLASSIFIER_PRIORITY = 197;
 
     /** It fits in a key of {@link DesiredTables}. Two of a million flows on one switch have the same with a chance of 2^-19. */
-    private static final int TAG_BIT_COUNT = 58;
+    static final int TAG_BIT_COUNT = 58;
 
     private final SwitchLayout layout;
 

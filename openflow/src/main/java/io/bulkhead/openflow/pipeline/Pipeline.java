@@ -26,7 +26,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * The table layout of one switch; docs/switches.md describes it. No table has a miss entry, so a packet that nothing
+ * The table layout of one switch; the package's Javadoc describes it. No table has a miss entry, so a packet that nothing
  * admits is dropped. Entries have the form of {@link FlowMods}.
  */
 final class Pipeline {
@@ -292,7 +292,7 @@ final class Pipeline {
         if (endsHere(start)) {
             return deliverLocally(entry, match, layout.getEndpoint(start.endpoint()));
         }
-        pushBottomLabel(entry, start);
+        pushBottomLabel(entry, getBottomLabel(start));
         selectQueue(entry, queueClass);
         return startLeg(entry, start);
     }
@@ -302,16 +302,37 @@ final class Pipeline {
      * copy has its own as the tunnel ID, which changes no packet. The bottom label is only rewritten between copies: Open vSwitch
      * would recirculate the packet after each pop of it. So the copies for this switch's endpoints come first. In a stream with
      * receivers, the tunnel ID names the receiver just before it names the version.
+     *
+     * @param nextTag the metadata of the stream's first {@linkplain RateStages stage}, or {@link RateStages#NO_STAGE}
      */
-    byte[] compileCopies(boolean isActive, List<Copy> copies) {
+    byte[] compileCopies(boolean isActive, List<Copy> copies, long nextTag) {
         List<Copy> ordered = copies.stream()
                 .sorted(Comparator.comparing(copy -> !endsHere(copy.path().start())))
                 .toList();
         EntryWriter entry = startIngress(
                 ordered.get(0).match(), isActive, ordered.get(0).path().version());
-        boolean hasReceivers = copies.stream().anyMatch(copy -> copy.match().getReceiver() != 0);
-        LegStart previous = null;
-        for (Copy copy : ordered) {
+        return finishCopies(entry, HOP_TABLE, ordered, nextTag);
+    }
+
+    /** The packet arrives with one label. */
+    byte[] compileStage(int table, long tag, List<Copy> copies, long nextTag) {
+        EntryWriter entry = new EntryWriter(table, IngressMatches.ACTIVE_PRIORITY, 0)
+                .match(
+                        Field.IN_PORT,
+                        layout.getEndpoint(copies.get(0).match().sourceEndpoint())
+                                .getSwitchPort())
+                .match(Field.METADATA, tag)
+                .match(Field.ETH_TYPE, MPLS)
+                .applyMeter(MeterIds.NO_METER);
+        return finishCopies(entry, table, copies, nextTag);
+    }
+
+    private byte[] finishCopies(EntryWriter entry, int table, List<Copy> copies, long nextTag) {
+        boolean hasReceivers = nextTag != RateStages.NO_STAGE
+                || table != HOP_TABLE
+                || copies.stream().anyMatch(copy -> copy.match().getReceiver() != 0);
+        int labelCount = table == HOP_TABLE ? 0 : 1;
+        for (Copy copy : copies) {
             LegStart start = copy.path().start();
             entry.extend();
             if (hasReceivers) {
@@ -322,19 +343,26 @@ final class Pipeline {
                 copyLocally(entry, copy.match(), layout.getEndpoint(start.endpoint()));
                 continue;
             }
-            if (previous == null) {
-                pushBottomLabel(entry, start);
-            } else {
-                if (previous.segmentLabel() != NO_LABEL) {
-                    entry.popLabel(MPLS);
-                }
-                entry.setField(Field.MPLS_LABEL, getBottomLabel(start));
-            }
+            keepBottomLabel(entry, labelCount, getBottomLabel(start));
             selectQueue(entry, copy.queueClass());
             pushSegment(entry, start).copyTo(start.outPort());
-            previous = start;
+            labelCount = start.segmentLabel() == NO_LABEL ? 1 : 2;
         }
-        return entry.drop();
+        if (nextTag == RateStages.NO_STAGE) {
+            return entry.drop();
+        }
+        // A route's label could match the label table's filter.
+        keepBottomLabel(entry.extend(), labelCount, MIN_LABEL);
+        return entry.writeMetadata(nextTag).goToTable(table + 1);
+    }
+
+    /** Replaces a stack of {@code labelCount} labels by {@code label}. */
+    private static void keepBottomLabel(EntryWriter entry, int labelCount, int label) {
+        if (labelCount == 0) {
+            pushBottomLabel(entry, label);
+        } else {
+            (labelCount == 1 ? entry : entry.popLabel(MPLS)).setField(Field.MPLS_LABEL, label);
+        }
     }
 
     /** Only a stream has other copies beside one that stays on this switch. They need the packet without a VLAN tag again. */
@@ -349,8 +377,8 @@ final class Pipeline {
     }
 
     /** A pushed label takes its traffic class from the DSCP, with which a host could send probes. */
-    private static void pushBottomLabel(EntryWriter entry, LegStart start) {
-        entry.pushLabel(getBottomLabel(start))
+    private static void pushBottomLabel(EntryWriter entry, int label) {
+        entry.pushLabel(label)
                 .setField(Field.MPLS_TC, Frames.DATA_TRAFFIC_CLASS)
                 .setLabelTtl(Frames.INITIAL_TTL);
     }
@@ -437,7 +465,7 @@ final class Pipeline {
                         .outputTo(AccessEntries.getOutPort(destination, isFromSamePort));
     }
 
-    private boolean endsHere(LegStart start) {
+    boolean endsHere(LegStart start) {
         return start.routeLabel() == NO_LABEL && layout.isAccessPort(start.outPort());
     }
 

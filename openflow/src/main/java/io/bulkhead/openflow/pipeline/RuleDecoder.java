@@ -181,6 +181,7 @@ final class RuleDecoder {
     }
 
     SwitchRules decodeEntries(List<byte[]> entries) {
+        Map<Long, byte[]> stages = RateStages.indexStages(entries);
         for (byte[] entry : entries) {
             decodeUnlessForeign(() -> addEntry(entry));
         }
@@ -189,8 +190,8 @@ final class RuleDecoder {
             entriesByTag.get(tag).forEach(entry -> addIngressEntry(match, entry));
         });
         List<IngressRule> ingresses = new ArrayList<>();
-        activeEntries.forEach(
-                (match, active) -> decodeUnlessForeign(() -> ingresses.addAll(createIngressRules(match, active))));
+        activeEntries.forEach((match, active) -> decodeUnlessForeign(
+                () -> listChain(active, stages).forEach(entry -> ingresses.addAll(createIngressRules(match, entry)))));
         return new SwitchRules(segments, hops, ingresses, streams, blockedPorts);
     }
 
@@ -250,7 +251,20 @@ final class RuleDecoder {
         }
     }
 
-    /** Returns a rule for each receiver of the entry. */
+    /** Returns {@code active}, and the {@code stages} to which it passes packets. */
+    private static List<byte[]> listChain(byte[] active, Map<Long, byte[]> stages) {
+        List<byte[]> chain = new ArrayList<>(List.of(active));
+        for (byte[] entry = active; !stages.isEmpty(); chain.add(entry)) {
+            int table = FlowMods.getTable(entry);
+            entry = stages.get(new Actions(entry).metadata);
+            if (entry == null || FlowMods.getTable(entry) != table + 1) {
+                break;
+            }
+        }
+        return chain;
+    }
+
+    /** Returns a rule for each receiver of an active entry or a stage. */
     private List<IngressRule> createIngressRules(FlowMatch match, byte[] active) {
         byte[] standby = standbyEntries.get(match);
         ListMultimap<Long, Actions> standbyPaths = standby == null ? ImmutableListMultimap.of() : indexPaths(standby);
@@ -272,17 +286,18 @@ final class RuleDecoder {
 
     /** Returns the paths of an ingress entry by their receivers. */
     private static ListMultimap<Long, Actions> indexPaths(byte[] entry) {
-        Actions actions = new Actions(entry);
+        Actions actions = RateStages.isStage(entry) ? new Actions(entry, NO_LABEL) : new Actions(entry);
         actions.version = FlowMods.getCookie(entry);
         return Multimaps.index(actions.copies.isEmpty() ? List.of(actions) : actions.copies, path -> path.receiver);
     }
 
     /** Adds the version of each receiver's first path. A plain flow's is the cookie, which needs no decoding. */
-    static void addFirstVersions(byte[] entry, LongSet versions) {
+    static void addFirstVersions(byte[] entry, Map<Long, byte[]> stages, LongSet versions) {
         versions.add(FlowMods.getCookie(entry));
         if (IngressMatches.findTag(entry) >= 0) {
-            decodeUnlessForeign(() ->
-                    Multimaps.asMap(indexPaths(entry)).values().forEach(paths -> versions.add(paths.get(0).version)));
+            decodeUnlessForeign(() -> listChain(entry, stages).stream()
+                    .flatMap(each -> Multimaps.asMap(indexPaths(each)).values().stream())
+                    .forEach(paths -> versions.add(paths.get(0).version)));
         }
     }
 

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /** Reads the meters of one switch's flows periodically, with one request at a time. */
 final class IngressMeterReader {
-    private static final int INTERVAL_TICKS = SwitchDriver.toTicks(2_000);
+    private static final int INTERVAL_TICKS = SwitchDriver.toTicks(3_000);
 
     private final DesiredTables tables;
     private final DataPlane.Listener listener;

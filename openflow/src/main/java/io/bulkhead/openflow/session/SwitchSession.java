@@ -229,7 +229,9 @@ public final class SwitchSession implements ControlLink {
     void onTick(long tick) {
         if (awaitedXid == NO_XID) {
             // All echoes share a tick, and so one wake-up.
-            if (tick % (driver.isLeading() ? LEADER_ECHO_INTERVAL_TICKS : FOLLOWER_ECHO_INTERVAL_TICKS) == 0) {
+            int intervalTicks = driver.isLeading() ? LEADER_ECHO_INTERVAL_TICKS : FOLLOWER_ECHO_INTERVAL_TICKS;
+            // A leader's periodic reads make most echoes needless.
+            if (tick % intervalTicks == 0 && !(driver.isLeading() && hasRepliedSince(tick - intervalTicks / 3))) {
                 sendEchoIfIdle();
             }
         } else if (tick - progressTick > CLOSE_TIMEOUT_TICKS) {

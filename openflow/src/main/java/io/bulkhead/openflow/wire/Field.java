@@ -3,6 +3,7 @@ package io.bulkhead.openflow.wire;
 import io.bulkhead.model.Prefix;
 import io.bulkhead.model.match.Prefixes;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of the OpenFlow basic class that the pipeline matches or sets, in ascending order of their numbers. */
 public enum Field {
@@ -35,7 +36,14 @@ public enum Field {
 
     private static final int MASK_FLAG = 1 << 8;
     private static final int NUMBER_SHIFT = 9;
-    private static final Field[] FIELDS = values();
+    private static final long BASIC_CLASS = 0x8000_0000L;
+    private static final @Nullable Field[] FIELDS_BY_NUMBER = new Field[64];
+
+    static {
+        for (Field field : values()) {
+            FIELDS_BY_NUMBER[(int) ((field.header - BASIC_CLASS) >>> NUMBER_SHIFT)] = field;
+        }
+    }
 
     private final long header;
     private final int length;
@@ -47,18 +55,18 @@ public enum Field {
 
     Field(int number, int length, int bitCount) {
         this.fullMask = -1L >>> (Long.SIZE - bitCount);
-        this.header = 0x8000_0000L | (long) number << NUMBER_SHIFT | length;
+        this.header = BASIC_CLASS | (long) number << NUMBER_SHIFT | length;
         this.length = length;
     }
 
     /** Returns whether {@code header} is that of one of these fields, with or without a mask. */
     static boolean isKnown(long header) {
-        for (Field field : FIELDS) {
-            if (field.header >>> NUMBER_SHIFT == header >>> NUMBER_SHIFT) {
-                return true;
-            }
-        }
-        return false;
+        return findField(header) != null;
+    }
+
+    private static @Nullable Field findField(long header) {
+        long number = (header >>> NUMBER_SHIFT) - (BASIC_CLASS >>> NUMBER_SHIFT);
+        return number >= 0 && number < FIELDS_BY_NUMBER.length ? FIELDS_BY_NUMBER[(int) number] : null;
     }
 
     boolean hasHeader(long candidate) {
@@ -71,18 +79,32 @@ public enum Field {
      */
     static byte[] readNormalized(byte[] message, int offset, int end) {
         byte[] bytes = Arrays.copyOfRange(message, offset, offset + readFieldLength(message, offset, end));
-        for (Field field : FIELDS) {
-            if (Wire.readU32(bytes, 0) == (field.header | MASK_FLAG) + field.length) {
-                long mask = field.readValue(bytes, HEADER_LENGTH + field.length) & field.fullMask;
-                if (mask == 0) {
-                    return new byte[0];
-                } else if (mask == field.fullMask) {
-                    Wire.writeU32(bytes, 0, field.header);
-                    return Arrays.copyOf(bytes, HEADER_LENGTH + field.length);
-                }
+        long header = Wire.readU32(bytes, 0);
+        Field field = findField(header);
+        if (field != null && header == (field.header | MASK_FLAG) + field.length) {
+            long mask = field.readValue(bytes, HEADER_LENGTH + field.length) & field.fullMask;
+            if (mask == 0) {
+                return new byte[0];
+            } else if (mask == field.fullMask) {
+                Wire.writeU32(bytes, 0, field.header);
+                return Arrays.copyOf(bytes, HEADER_LENGTH + field.length);
             }
         }
         return bytes;
+    }
+
+    /** Returns whether the fields from {@code offset} to {@code end} are known, have no masks, and are in ascending order. */
+    static boolean areNormalized(byte[] message, int offset, int end) {
+        long lastHeader = 0;
+        for (; offset < end; offset += readFieldLength(message, offset, end)) {
+            long header = offset + HEADER_LENGTH > end ? 0 : Wire.readU32(message, offset);
+            Field field = findField(header);
+            if (field == null || field.header != header || header <= lastHeader) {
+                return false;
+            }
+            lastHeader = header;
+        }
+        return true;
     }
 
     private long readValue(byte[] message, int offset) {

@@ -108,26 +108,40 @@ public final class FlowMods {
                 .skipBytes(Short.BYTES);
     }
 
+    private static void writeNormalizedFields(byte[] item, int matchEnd, MessageWriter writer) {
+        List<byte[]> fields = new ArrayList<>();
+        boolean areKnown = true;
+        for (int offset = MATCH_OFFSET + Field.HEADER_LENGTH;
+                offset < matchEnd;
+                offset += Field.readFieldLength(item, offset, matchEnd)) {
+            byte[] field = Field.readNormalized(item, offset, matchEnd);
+            if (field.length > 0) {
+                fields.add(field);
+                areKnown &= Field.isKnown(Wire.readU32(field, 0));
+            }
+        }
+        // An entry with another field is foreign. Only the switch knows that field's prerequisites, so its order stays.
+        if (areKnown) {
+            fields.sort(Comparator.comparingLong(field -> Wire.readU32(field, 0)));
+        }
+        fields.forEach(field -> writer.writeBytes(field, 0, field.length));
+    }
+
     private static byte[] convertStatistics(byte[] item) {
         int matchEnd = MATCH_OFFSET + Field.readMatchLength(item, MATCH_OFFSET);
         Wire.checkLength(item, Wire.alignLength(matchEnd));
-        List<byte[]> fields = new ArrayList<>();
-        for (int offset = MATCH_OFFSET + Field.HEADER_LENGTH; offset < matchEnd; ) {
-            fields.add(Field.readNormalized(item, offset, matchEnd));
-            offset += Field.readFieldLength(item, offset, matchEnd);
-        }
-        fields.removeIf(field -> field.length == 0);
-        // An entry with another field is foreign. Only the switch knows that field's prerequisites, so its order stays.
-        if (fields.stream().allMatch(field -> Field.isKnown(Wire.readU32(field, 0)))) {
-            fields.sort(Comparator.comparingLong(field -> Wire.readU32(field, 0)));
-        }
         MessageWriter writer = startFlowMod(
                 ADD,
                 item[STATS_TABLE_OFFSET],
                 Wire.readU16(item, STATS_PRIORITY_OFFSET),
                 Wire.readU64(item, STATS_COOKIE_OFFSET),
                 item.length);
-        fields.forEach(field -> writer.writeBytes(field, 0, field.length));
+        int fieldsOffset = MATCH_OFFSET + Field.HEADER_LENGTH;
+        if (Field.areNormalized(item, fieldsOffset, matchEnd)) {
+            writer.writeBytes(item, fieldsOffset, matchEnd - fieldsOffset);
+        } else {
+            writeNormalizedFields(item, matchEnd, writer);
+        }
         Instructions.writeNormalized(
                 item,
                 Wire.alignLength(matchEnd),

@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.wire;
 
+import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,16 +37,21 @@ final class Instructions {
     private static final int MIN_LENGTH = 8;
 
     private static final int BODY_OFFSET = 4;
-    private static final List<Integer> EXECUTION_ORDER =
-            List.of(METER, APPLY_ACTIONS, CLEAR_ACTIONS, WRITE_ACTIONS, WRITE_METADATA, GOTO_TABLE);
+    private static final int[] EXECUTION_ORDER = {
+        METER, APPLY_ACTIONS, CLEAR_ACTIONS, WRITE_ACTIONS, WRITE_METADATA, GOTO_TABLE
+    };
+    private static final Comparator<byte[]> BY_EXECUTION =
+            Comparator.comparingInt(instruction -> Ints.indexOf(EXECUTION_ORDER, getType(instruction)));
 
     private Instructions() {}
 
     /** Writes the instruction set that fills {@code item} from {@code offset} on, in its order of execution. */
     static void writeNormalized(byte[] item, int offset, MessageWriter writer) {
         List<byte[]> instructions = splitItems(item, offset);
-        instructions.sort(Comparator.comparingInt(instruction -> EXECUTION_ORDER.indexOf(getType(instruction))));
-        instructions.forEach(instruction -> writeInstruction(instruction, writer));
+        instructions.sort(BY_EXECUTION);
+        for (int index = 0; index < instructions.size(); index++) {
+            writeInstruction(instructions.get(index), writer);
+        }
     }
 
     /** Returns whether two normalized instruction sets differ at most in the order of actions that commute. */
@@ -64,7 +70,11 @@ final class Instructions {
         writer.writeU16(type).skipBytes(Short.BYTES);
         if (type == APPLY_ACTIONS) {
             writer.padToAlignment();
-            splitItems(instruction, MIN_LENGTH).forEach(action -> writeAction(action, writer));
+            for (int offset = MIN_LENGTH; offset < instruction.length; ) {
+                int length = readAlignedLength(instruction, offset);
+                writeAction(instruction, offset, length, writer);
+                offset += length;
+            }
         } else if (type == WRITE_METADATA) {
             // A packet's metadata is 0 until its only write. A switch may limit the mask to the bits that it has.
             Wire.checkLength(instruction, 3 * Long.BYTES);
@@ -78,24 +88,28 @@ final class Instructions {
     }
 
     /** Clears the padding. */
-    private static void writeAction(byte[] action, MessageWriter writer) {
+    private static void writeAction(byte[] list, int offset, int length, MessageWriter writer) {
         int start = writer.getPosition();
-        writer.writeU16(getType(action)).skipBytes(Short.BYTES);
-        switch (getType(action)) {
+        int type = Wire.readU16(list, offset);
+        int bodyOffset = offset + BODY_OFFSET;
+        writer.writeU16(type).skipBytes(Short.BYTES);
+        switch (type) {
             case OUTPUT -> {
-                Wire.checkLength(action, 2 * MIN_LENGTH);
-                long port = Wire.readU32(action, BODY_OFFSET);
-                int maxLength = (int) port == EntryWriter.CONTROLLER_PORT ? Wire.readU16(action, MIN_LENGTH) : 0;
+                if (length < 2 * MIN_LENGTH) {
+                    throw new MalformedMessageException("length " + length + " is below " + 2 * MIN_LENGTH);
+                }
+                long port = Wire.readU32(list, bodyOffset);
+                int maxLength = (int) port == EntryWriter.CONTROLLER_PORT ? Wire.readU16(list, offset + MIN_LENGTH) : 0;
                 writer.writeU32(port).writeU16(maxLength >= MIN_WHOLE_FRAME_LENGTH ? WHOLE_FRAME : maxLength);
             }
             case SET_FIELD -> {
-                byte[] field = Field.readNormalized(action, BODY_OFFSET, action.length);
+                byte[] field = Field.readNormalized(list, bodyOffset, offset + length);
                 writer.writeBytes(field, 0, field.length);
             }
             case DEC_MPLS_TTL, POP_VLAN -> {}
-            case SET_MPLS_TTL -> writer.writeBytes(action, BODY_OFFSET, 1);
-            case PUSH_VLAN, PUSH_MPLS, POP_MPLS -> writer.writeBytes(action, BODY_OFFSET, Short.BYTES);
-            default -> writer.writeBytes(action, BODY_OFFSET, action.length - BODY_OFFSET);
+            case SET_MPLS_TTL -> writer.writeBytes(list, bodyOffset, 1);
+            case PUSH_VLAN, PUSH_MPLS, POP_MPLS -> writer.writeBytes(list, bodyOffset, Short.BYTES);
+            default -> writer.writeBytes(list, bodyOffset, length - BODY_OFFSET);
         }
         writer.padToAlignment().closeStructure(start);
     }
@@ -143,14 +157,19 @@ final class Instructions {
     private static List<byte[]> splitItems(byte[] list, int firstOffset) {
         List<byte[]> items = new ArrayList<>();
         for (int offset = firstOffset; offset < list.length; ) {
-            int length = Wire.readItemLength(list, offset, Short.BYTES, MIN_LENGTH);
-            if (length != Wire.alignLength(length)) {
-                throw new MalformedMessageException("item length " + length + " is no multiple of 8");
-            }
+            int length = readAlignedLength(list, offset);
             items.add(Arrays.copyOfRange(list, offset, offset + length));
             offset += length;
         }
         return items;
+    }
+
+    private static int readAlignedLength(byte[] list, int offset) {
+        int length = Wire.readItemLength(list, offset, Short.BYTES, MIN_LENGTH);
+        if (length != Wire.alignLength(length)) {
+            throw new MalformedMessageException("item length " + length + " is no multiple of 8");
+        }
+        return length;
     }
 
     private static int getType(byte[] item) {

@@ -11,16 +11,13 @@ import io.bulkhead.protocol.Reserve;
 public final class PackedRequest {
     /** A request without its bandwidth, targets and limits. */
     public static final class Shape {
-        /** Has only the request. */
-        final Reserve template;
-
+        /** An encoded {@link Reserve} that has only the request. */
         final ByteString bytes;
 
         public Shape(LegRequest request) {
-            template = Reserve.newBuilder().setRequest(request).build();
-            bytes = request.toByteString();
-            // The hash and the size are memoized.
-            int unused = bytes.hashCode() + template.getSerializedSize();
+            bytes = Reserve.newBuilder().setRequest(request).build().toByteString();
+            // The hash is memoized.
+            int unused = bytes.hashCode();
         }
     }
 
@@ -45,7 +42,7 @@ public final class PackedRequest {
     }
 
     public LegRequest unpackRequest() {
-        return unpackRequest(shape.template.getRequest(), bandwidthKbps, budgetsUs);
+        return unpackRequest(ReserveReader.parseTemplate(shape.bytes).getRequest(), bandwidthKbps, budgetsUs);
     }
 
     static LegRequest unpackRequest(LegRequest shape, int bandwidthKbps, int[] budgetsUs) {

@@ -1,8 +1,11 @@
 package io.bulkhead.protocol.allocation;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveBatch;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,13 +31,25 @@ public final class ReserveReader {
         return rows;
     }
 
+    /** Only a parent writes templates, and a child trusts it. */
+    static Reserve parseTemplate(ByteString bytes) {
+        try {
+            return Reserve.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private static List<ReserveRow> readRows(ReserveBatch batch) {
         List<ReserveRow> rows = new ArrayList<>(batch.getFlowKeysCount());
+        List<Reserve> templates = batch.getTemplatesList().stream()
+                .map(ReserveReader::parseTemplate)
+                .toList();
         long requestId = 0;
         int budgetIndex = 0;
         for (int index = 0; index < batch.getFlowKeysCount(); index++) {
             requestId += batch.getRequestIdDeltas(index);
-            Reserve template = batch.getTemplates(batch.getTemplateIndexes(index));
+            Reserve template = templates.get(batch.getTemplateIndexes(index));
             int[] budgetsUs = new int[2 * template.getRequest().getSidesCount()];
             for (int position = 0; position < budgetsUs.length; position++) {
                 budgetsUs[position] = batch.getBudgetsUs(budgetIndex++);

@@ -10,11 +10,13 @@ import java.util.Map;
 
 /** Builds one {@link ReserveBatch}. */
 public final class ReserveWriter {
-    /** Divides a shape from the options in a key. No field has the tag 0. */
-    private static final ByteString SEPARATOR = ByteString.copyFrom(new byte[1]);
+    private final ReserveBatch.Builder batch = ReserveBatch.newBuilder();
+    private final Map<ByteString, Integer> templateIndexes = new HashMap<>();
+    private long lastRequestId;
 
-    private final List<Header> headers = new ArrayList<>();
-    private final List<PackedRequest> requests = new ArrayList<>();
+    // The requests that no packing task has taken.
+    private List<Header> headers = new ArrayList<>();
+    private List<PackedRequest> requests = new ArrayList<>();
 
     public static ReserveBatch packReserves(List<Reserve> reserves) {
         ReserveWriter writer = new ReserveWriter();
@@ -30,7 +32,7 @@ public final class ReserveWriter {
         private final long flowKey;
         private final long requestId;
         private final int rank;
-        private final Reserve options;
+
         private final ByteString optionBytes;
 
         /** Changes {@code reserve}, which must have no request. */
@@ -38,8 +40,8 @@ public final class ReserveWriter {
             flowKey = reserve.getFlowKey();
             requestId = reserve.getRequestId();
             rank = reserve.getRank();
-            options = reserve.clearFlowKey().clearRequestId().clearRank().build();
-            optionBytes = options.toByteString();
+            optionBytes =
+                    reserve.clearFlowKey().clearRequestId().clearRank().build().toByteString();
         }
     }
 
@@ -48,41 +50,47 @@ public final class ReserveWriter {
         requests.add(request);
     }
 
-    /** Does all the work, so that another thread can. */
-    public ReserveBatch buildBatch() {
-        ReserveBatch.Builder batch = ReserveBatch.newBuilder();
-        Map<ByteString, Integer> templateIndexes = new HashMap<>(2 * requests.size());
-        long lastRequestId = 0;
-        for (int index = 0; index < requests.size(); index++) {
-            Header header = headers.get(index);
-            PackedRequest request = requests.get(index);
-            batch.addFlowKeys(header.flowKey)
-                    .addRequestIdDeltas(header.requestId - lastRequestId)
-                    .addRanks(header.rank)
-                    .addBandwidthsKbps(request.bandwidthKbps)
-                    .addTemplateIndexes(addTemplate(batch, templateIndexes, header, request.shape));
-            lastRequestId = header.requestId;
-            for (int budgetUs : request.budgetsUs) {
-                batch.addBudgetsUs(budgetUs);
+    /**
+     * Returns a task for any thread that packs the requests so far. Requests may be added while it runs, but it must finish
+     * before the next such task starts, and before {@link #buildBatch}.
+     */
+    public Runnable createPackingTask() {
+        List<Header> takenHeaders = headers;
+        List<PackedRequest> takenRequests = requests;
+        headers = new ArrayList<>();
+        requests = new ArrayList<>();
+        return () -> {
+            for (int index = 0; index < takenRequests.size(); index++) {
+                packRequest(takenHeaders.get(index), takenRequests.get(index));
             }
-        }
+        };
+    }
+
+    public ReserveBatch buildBatch() {
+        createPackingTask().run();
         return batch.build();
     }
 
-    private static int addTemplate(
-            ReserveBatch.Builder batch, Map<ByteString, Integer> indexes, Header header, PackedRequest.Shape shape) {
-        boolean hasOptions = !header.optionBytes.isEmpty();
-        ByteString key = hasOptions ? shape.bytes.concat(SEPARATOR).concat(header.optionBytes) : shape.bytes;
-        Integer index = indexes.putIfAbsent(key, batch.getTemplatesCount());
+    private void packRequest(Header header, PackedRequest request) {
+        batch.addFlowKeys(header.flowKey)
+                .addRequestIdDeltas(header.requestId - lastRequestId)
+                .addRanks(header.rank)
+                .addBandwidthsKbps(request.bandwidthKbps)
+                .addTemplateIndexes(addTemplate(header, request.shape));
+        lastRequestId = header.requestId;
+        for (int budgetUs : request.budgetsUs) {
+            batch.addBudgetsUs(budgetUs);
+        }
+    }
+
+    private int addTemplate(Header header, PackedRequest.Shape shape) {
+        // Two encoded messages in sequence are their merge.
+        ByteString template = shape.bytes.concat(header.optionBytes);
+        Integer index = templateIndexes.putIfAbsent(template, batch.getTemplatesCount());
         if (index != null) {
             return index;
         }
-        batch.addTemplates(
-                hasOptions
-                        ? header.options.toBuilder()
-                                .setRequest(shape.template.getRequest())
-                                .build()
-                        : shape.template);
+        batch.addTemplates(template);
         return batch.getTemplatesCount() - 1;
     }
 }

@@ -10,6 +10,7 @@ import io.bulkhead.agreement.DiskWrite;
 import io.bulkhead.agreement.Effects;
 import io.bulkhead.agreement.EncodedWrites;
 import io.bulkhead.agreement.HashedInput;
+import io.bulkhead.agreement.IndexedDisk;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.replay.Ordering;
 import io.bulkhead.replication.Write;
@@ -46,7 +47,7 @@ public final class Instance implements Ordering, Effects {
         recorder = group.getChecker().createRecorder(process);
         agreement = new Agreement(
                 process.getIndex(),
-                disk.readContents(),
+                new IndexedDisk(disk.readContents()),
                 group.createKeyring(
                         process.getIndex(),
                         () -> busyUntilNs = Math.max(busyUntilNs, scheduler.getNowNs()) + group.getInputCheckNs()),

@@ -1,6 +1,7 @@
 package io.bulkhead.simulator.check;
 
 import static io.bulkhead.simulator.check.Violation.Invariant.ABSTRACTION;
+import static io.bulkhead.simulator.check.Violation.Invariant.CONTAINMENT;
 import static io.bulkhead.simulator.check.Violation.Invariant.NO_OVERLOAD;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -10,6 +11,7 @@ import com.google.protobuf.Message;
 import io.bulkhead.controller.parent.state.FlowRecords;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
@@ -53,6 +55,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
     private long packetIntervalNs = 100 * MILLISECOND_NS;
     private long lastTableChangeNs;
     private long tableChangeCount;
+    private boolean hasPreemptibleFlows;
 
     public Checker(Scheduler scheduler, Fabric fabric, Cluster cluster) {
         this.scheduler = scheduler;
@@ -76,6 +79,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         host.repeat(DecisionClocks.TICK_NS, () -> {
             clocks.advanceClocks(scheduler.getNowNs());
             monitors.values().forEach(FlowMonitor::recordOutages);
+            recordDisconnectedFlows();
         });
         host.repeat(STATUS_INTERVAL_NS, () -> statuses.checkDelays(STATUS_INTERVAL_NS));
         fabric.addListener(this);
@@ -92,6 +96,18 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
     private static void checkAbstraction(Message message) {
         if (new String(message.toByteArray(), ISO_8859_1).contains(INTERIOR_MARKER)) {
             throw new Violation(ABSTRACTION, "the parent received an interior ID in " + message);
+        }
+    }
+
+    private void recordDisconnectedFlows() {
+        if (hasPreemptibleFlows) {
+            int priority = monitors.values().stream()
+                    .mapToInt(FlowMonitor::findDisconnectedPriority)
+                    .max()
+                    .orElse(-1);
+            monitors.values()
+                    .forEach(monitor ->
+                            monitor.maxDisconnectedPriority = Math.max(monitor.maxDisconnectedPriority, priority));
         }
     }
 
@@ -175,6 +191,8 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
                         key, absent -> new FlowMonitor(scheduler, fabric, clocks, key, history));
                 monitor.isRetired = false;
             }
+            hasPreemptibleFlows |= spec.getPreemptible();
+            recordDisconnectedFlows();
         }
     }
 
@@ -198,9 +216,17 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
                 Objects.requireNonNull(histories.get(record.getSpec().getId()));
         history.addRecord(record);
         statuses.checkRecord(history, record);
+        if (record.getRefusal().getReason() == RefusalReason.PREEMPTED
+                && !record.getSpec().getPreemptible()) {
+            throw new Violation(CONTAINMENT, "flow " + history.flowId + " is preempted, but not preemptible");
+        }
         if (!record.getSpec().getDiversityGroup().isEmpty()) {
             FlowRuleChecks.checkGroups(monitors.values(), this::isOfferedAsRegular);
         }
+    }
+
+    boolean hasPreemptibleFlows() {
+        return hasPreemptibleFlows;
     }
 
     void checkSettledRecords(boolean allowsEndedLoss) {

@@ -131,7 +131,7 @@ public final class ContainmentChecker {
     /** Returns a description unless the flow needs a liar, or capacity that the liars' flows may rightly hold. */
     private Optional<String> describeHonestPaths(FlowSpec spec, String symptom) {
         long[] residualsKbps = computeHonestResiduals(spec);
-        if (new PathRules(fabric, spec).findWitness(residualsKbps) == null) {
+        if (new PathRules(fabric, spec).findCounterexample(residualsKbps) == null) {
             return Optional.empty();
         }
         List<FlowMonitor> others = checker.getMonitors().stream()
@@ -148,7 +148,7 @@ public final class ContainmentChecker {
         long hiddenKbps =
                 sumBandwidthKbps(others.stream().filter(this::mayHaveHiddenPath).toList());
         Arrays.setAll(residualsKbps, index -> residualsKbps[index] - hiddenKbps);
-        return Optional.ofNullable(new PathRules(fabric, spec).findWitness(residualsKbps))
+        return Optional.ofNullable(new PathRules(fabric, spec).findCounterexample(residualsKbps))
                 .map(paths -> "flow %s %s, but could avoid the liars on %s".formatted(spec.getId(), symptom, paths));
     }
 
@@ -168,8 +168,8 @@ public final class ContainmentChecker {
         }
         FlowSpec nextSpec =
                 monitor.active == null ? spec.toBuilder().clearDiversity().build() : spec;
-        return new PathRules(fabric, nextSpec).findWitness(quiescence.computeUsableResiduals(spec)) != null
-                && new PathRules(fabric, spec).findWitness(computeHonestResiduals(spec)) == null;
+        return new PathRules(fabric, nextSpec).findCounterexample(quiescence.computeUsableResiduals(spec)) != null
+                && new PathRules(fabric, spec).findCounterexample(computeHonestResiduals(spec)) == null;
     }
 
     private long[] computeHonestResiduals(FlowSpec spec) {

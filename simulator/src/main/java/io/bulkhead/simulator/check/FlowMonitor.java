@@ -45,6 +45,9 @@ final class FlowMonitor {
     /** The match had no path and no request at the last quiescence, and no request has named it since. */
     boolean isRetired;
 
+    /** The highest priority of a requested flow that has lacked a working path since the last quiescence, or -1. */
+    int maxDisconnectedPriority = -1;
+
     long deliveredCount;
 
     private final Scheduler scheduler;
@@ -144,13 +147,13 @@ final class FlowMonitor {
             throw createViolation(
                     WHOLE_PATH, walk + " loops or mixes with another version; it was " + version.reference);
         }
-        if (!walk.isComplete() && !isExcused(walk)) {
+        if (!walk.isComplete() && !isExempt(walk)) {
             throw createViolation(WHOLE_PATH, walk + " has an ingress entry, and no failure explains its end");
         }
-        if (walk.isThrottled() && !isExcused(walk)) {
+        if (walk.isThrottled() && !isExempt(walk)) {
             throw createViolation(WHOLE_PATH, walk + " is metered as an unused hop, and no failure explains that");
         }
-        if (version.isRemoved && !isExcused(walk)) {
+        if (version.isRemoved && !isExempt(walk)) {
             throw createViolation(WHOLE_PATH, walk + " was selected again after its removal");
         }
     }
@@ -172,6 +175,10 @@ final class FlowMonitor {
     }
 
     private void checkTransition(@Nullable Walk newActive, @Nullable Walk newStandby, SwitchNode node) {
+        if (mayBePreempted(newActive, newStandby)) {
+            isBystander = false;
+            return;
+        }
         boolean isShut = active != null
                 && active.isOpen()
                 && (newActive == null || (hasVersion(newActive, active) && !newActive.isOpen()));
@@ -185,10 +192,10 @@ final class FlowMonitor {
         if (standby != null && standby.isDuplicate()) {
             checkDuplicate(standby, newActive, newStandby, node);
         }
-        if (active != null && newActive == null && !isExcused(active)) {
+        if (active != null && newActive == null && !isExempt(active)) {
             throw createViolation(FAIL_STATIC, "the healthy active " + active + " was removed");
         }
-        isBystander &= (active == null || !isExcused(active)) && (standby == null || !isExcused(standby));
+        isBystander &= (active == null || !isExempt(active)) && (standby == null || !isExempt(standby));
         if (isBystander) {
             throw createViolation(
                     fabric.hasCompromisedDomain() ? CONTAINMENT : FAIL_STATIC,
@@ -197,8 +204,40 @@ final class FlowMonitor {
         }
     }
 
+    /** Returns whether the change only removes paths of a preemptible flow, while a more urgent flow may need them. */
+    private boolean mayBePreempted(@Nullable Walk newActive, @Nullable Walk newStandby) {
+        return active != null
+                && history.hasSpecSince(
+                        getVersion(active).oldestRequestIndex,
+                        spec -> spec.getPreemptible() && spec.getPriority() < maxDisconnectedPriority)
+                && (newStandby == null
+                        || newStandby.equals(newActive)
+                        || (standby != null && hasVersion(newActive, standby)))
+                && (newActive == null
+                        || (newActive.isOpen() && getWalks().stream().anyMatch(walk -> hasVersion(newActive, walk))));
+    }
+
+    /** Returns the flow's priority if it is requested and has no working path, or -1. */
+    int findDisconnectedPriority() {
+        FlowSpec spec = history.getLatestSpec();
+        return spec != null
+                        && FlowKey.listKeys(spec).contains(key)
+                        && (active == null || !fabric.isWorking(active) || active.crossesCompromisedDomain())
+                ? spec.getPriority()
+                : -1;
+    }
+
     /** The second copy is as safe from the controllers as the first. */
     private void checkDuplicate(Walk duplicate, @Nullable Walk newActive, @Nullable Walk newStandby, SwitchNode node) {
+        boolean keepsOnlyFailedCopy = active != null
+                && hasVersion(newActive, active)
+                && !fabric.isWorking(active)
+                && newStandby == null
+                && !history.hasSpecSince(
+                        getVersion(duplicate).oldestRequestIndex, spec -> !FlowSpecs.isDuplicated(spec));
+        if ((newActive == null || keepsOnlyFailedCopy) && !isExempt(duplicate)) {
+            throw createViolation(FAIL_STATIC, "the healthy second path " + duplicate + " was removed");
+        }
         if (duplicate.isOpen()
                 && newStandby != null
                 && hasVersion(newStandby, duplicate)
@@ -217,7 +256,7 @@ final class FlowMonitor {
     }
 
     /** Returns whether a failure or a liar on the path, or a request that withdraws the match, allows the path to break. */
-    private boolean isExcused(Walk walk) {
+    private boolean isExempt(Walk walk) {
         return getVersion(walk).hasFailed() || isUnprotected(walk);
     }
 
@@ -237,10 +276,11 @@ final class FlowMonitor {
         }
     }
 
-    /** From now on, earlier requests excuse nothing, and a change of an installed flow's paths needs a request or a failure on them. */
+    /** From now on, earlier requests exempt nothing, and a change of an installed flow's paths needs a request or a failure on them. */
     void markQuiescent(boolean isInstalled) {
         FlowSpec spec = history.getLatestSpec();
         isBystander = isInstalled;
+        maxDisconnectedPriority = -1;
         isRetired = active == null && (spec == null || !FlowKey.listKeys(spec).contains(key));
         if (isInstalled) {
             getWalks().forEach(walk -> getVersion(walk).oldestRequestIndex = history.getOldestLiveIndex());
@@ -286,10 +326,10 @@ final class FlowMonitor {
         return getVersion(walk).bandwidthKbps;
     }
 
-    /** Returns the diversity group that the path must have been placed for, or an empty string if none or if it is excused. */
+    /** Returns the diversity group that the path must have been placed for, or an empty string if none or if it is exempt. */
     String getGroup(Walk walk) {
         String group = history.getGroupSince(getVersion(walk).oldestRequestIndex);
-        return group.isEmpty() || isExcused(walk) ? "" : group;
+        return group.isEmpty() || isExempt(walk) ? "" : group;
     }
 
     private PathVersion getVersion(Walk walk) {

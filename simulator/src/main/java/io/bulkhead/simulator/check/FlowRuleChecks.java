@@ -51,7 +51,7 @@ final class FlowRuleChecks {
         checkPairs(paths, isOfferedAsRegular);
     }
 
-    /** At quiescence, no earlier failure excuses the paths of {@code installedMonitors}. */
+    /** At quiescence, no earlier failure exempts the paths of {@code installedMonitors}. */
     static void checkInstalledGroups(List<FlowMonitor> installedMonitors) {
         List<MemberPath> paths = new ArrayList<>();
         for (FlowMonitor monitor : installedMonitors) {

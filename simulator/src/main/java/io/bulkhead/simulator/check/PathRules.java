@@ -70,7 +70,7 @@ final class PathRules {
 
     /** Returns compliant paths that fit in {@code residualsKbps}, which is indexed by wire, or null. */
     @Nullable
-    List<List<Wire>> findWitness(long[] residualsKbps) {
+    List<List<Wire>> findCounterexample(long[] residualsKbps) {
         List<List<Wire>> paths = new ArrayList<>();
         if (isAllowed(source)) {
             extendPath(new ArrayList<>(), source, spec.getMaxLatencyUs(), residualsKbps, paths);

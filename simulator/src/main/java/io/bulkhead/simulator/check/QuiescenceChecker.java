@@ -36,8 +36,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Checks what must hold once the faults have ended: each wait runs until it does, or throws what still does not. */
 public final class QuiescenceChecker {
@@ -45,6 +45,9 @@ public final class QuiescenceChecker {
 
     /** It takes 512 packets to show that a loss has ended, and an idle route gets one probe a second. */
     private static final long LOSS_RECOVERY_TIMEOUT_NS = 600 * SECOND_NS;
+
+    /** Above the longest delay between a flow's attempts to preempt. */
+    private static final long PREEMPTION_TIMEOUT_NS = 150 * SECOND_NS;
 
     private static final long POLL_INTERVAL_NS = 100 * MILLISECOND_NS;
     private static final long QUIET_PERIOD_NS = 250 * MILLISECOND_NS;
@@ -99,6 +102,14 @@ public final class QuiescenceChecker {
             checker.checkSettledRecords(false);
         } catch (Violation endedLoss) {
             waitUntilPassing(() -> checkResolved(false), LOSS_RECOVERY_TIMEOUT_NS);
+        }
+        if (checker.hasPreemptibleFlows()) {
+            waitUntilPassing(
+                    () -> {
+                        checkResolved(true);
+                        checkPreemptions();
+                    },
+                    PREEMPTION_TIMEOUT_NS);
         }
         checker.markQuiescent(operator);
     }
@@ -244,7 +255,7 @@ public final class QuiescenceChecker {
             }
         }
         FlowRuleChecks.checkInstalledGroups(installedMonitors);
-        long[] residualsKbps = computeResiduals(null, true);
+        long[] residualsKbps = computeResiduals(monitor -> false, true);
         for (Wire wire : fabric.getWires()) {
             if (residualsKbps[wire.index()] < 0) {
                 throw new Violation(
@@ -282,15 +293,15 @@ public final class QuiescenceChecker {
         return walk.isComplete() && rules.isCompliant(walk.wires());
     }
 
-    /** Returns what all paths but those of {@code excluded} leave on each wire. A refused flow counts with a bound. */
-    private long[] computeResiduals(@Nullable FlowMonitor excluded, boolean usesLowerBound) {
+    /** Returns what all paths but the excluded ones leave on each wire. A refused flow counts with a bound. */
+    private long[] computeResiduals(Predicate<FlowMonitor> isExcluded, boolean usesLowerBound) {
         long[] residualsKbps = fabric.getWires().stream()
                 .mapToLong(wire -> wire.link().reservableKbps())
                 .toArray();
         for (FlowMonitor monitor : checker.getMonitors()) {
             FlowSpec spec = monitor.history.getLatestSpec();
             boolean isInstalled = operator.findState(monitor.history.flowId) == FlowState.INSTALLED;
-            for (Walk walk : monitor.equals(excluded) ? List.<Walk>of() : monitor.getWalks()) {
+            for (Walk walk : isExcluded.test(monitor) ? List.<Walk>of() : monitor.getWalks()) {
                 long boundKbps = usesLowerBound
                         ? Math.max(monitor.getBandwidthKbps(walk), findPublishedKbps(monitor, walk))
                         : monitor.history.getMaxBandwidthKbps();
@@ -312,10 +323,14 @@ public final class QuiescenceChecker {
 
     /** Returns the capacity that a path of {@code spec} can use on each wire, under its flow rules. */
     long[] computeUsableResiduals(FlowSpec spec) {
+        return computeUsableResiduals(spec, monitor -> false);
+    }
+
+    private long[] computeUsableResiduals(FlowSpec spec, Predicate<FlowMonitor> isFree) {
         List<FlowMonitor> directions = checker.listMonitors(spec);
-        long[] residualsKbps = computeResiduals(directions.get(0), false);
+        long[] residualsKbps = computeResiduals(isFree.or(directions.get(0)::equals), false);
         if (directions.size() == 2) {
-            long[] reverseKbps = computeResiduals(directions.get(1), false);
+            long[] reverseKbps = computeResiduals(isFree.or(directions.get(1)::equals), false);
             Arrays.setAll(residualsKbps, wire -> Math.min(residualsKbps[wire], reverseKbps[wire ^ 1]));
         }
         FlowRuleChecks.excludeGroupWires(residualsKbps, spec, fabric, checker.getMonitors());
@@ -330,10 +345,10 @@ public final class QuiescenceChecker {
                 continue;
             }
             RefusalReason reason = record.getRefusal().getReason();
-            List<List<Wire>> witness = reason == RefusalReason.SEARCH_LIMIT
+            List<List<Wire>> counterexample = reason == RefusalReason.SEARCH_LIMIT
                     ? null
-                    : new PathRules(fabric, spec).findWitness(computeUsableResiduals(spec));
-            if (witness != null) {
+                    : new PathRules(fabric, spec).findCounterexample(computeUsableResiduals(spec));
+            if (counterexample != null) {
                 throw new Violation(
                         COMPLETENESS,
                         "flow %s is refused with %s (%s), but could use %s"
@@ -341,9 +356,41 @@ public final class QuiescenceChecker {
                                         history.flowId,
                                         reason,
                                         record.getRefusal().getDetail(),
-                                        witness));
+                                        counterexample));
             }
         }
+    }
+
+    /** A flow without paths must not stay refused if it fits in place of less urgent, preemptible ones. */
+    private void checkPreemptions() {
+        for (RequestHistory history : checker.getHistories()) {
+            FlowSpec spec = history.getLatestSpec();
+            FlowRecord record = operator.findRecord(history.flowId);
+            if (spec == null
+                    || record == null
+                    || record.getState() != FlowState.REFUSED
+                    || spec.getPinned()
+                    || record.getRefusal().getReason() == RefusalReason.SEARCH_LIMIT
+                    || checker.listMonitors(spec).stream().anyMatch(monitor -> monitor.active != null)) {
+                continue;
+            }
+            List<List<Wire>> counterexample = new PathRules(fabric, spec)
+                    .findCounterexample(computeUsableResiduals(spec, monitor -> isPreemptibleBy(monitor, spec)));
+            if (counterexample != null) {
+                throw new Violation(
+                        COMPLETENESS,
+                        "flow %s is refused, but could use %s by preemption".formatted(history.flowId, counterexample));
+            }
+        }
+    }
+
+    private static boolean isPreemptibleBy(FlowMonitor monitor, FlowSpec urgent) {
+        FlowSpec spec = monitor.history.getLatestSpec();
+        // Only the top group's own paths yield, and a refused modification may have left those of a domain.
+        return spec != null
+                && spec.getPreemptible()
+                && spec.getPriority() < urgent.getPriority()
+                && monitor.getWalks().stream().allMatch(walk -> walk.version() < Path.getVersionBits(1));
     }
 
     private void checkResources(Overview overview) {

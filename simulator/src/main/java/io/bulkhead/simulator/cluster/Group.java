@@ -136,7 +136,7 @@ public final class Group {
     }
 
     /** Returns the host of the latest leader, if there has been one. */
-    Stream<Host> streamLeaderHost() {
+    public Stream<Host> streamLeaderHost() {
         return leader == null ? Stream.empty() : Stream.of(leader.host);
     }
 
@@ -189,7 +189,7 @@ public final class Group {
         scheduler.schedule(durationNs, () -> activeFaultCount--);
     }
 
-    /** Delays each message to and from the present leader. That is no fault, so it excuses nothing. */
+    /** Delays each message to and from the present leader. That is no fault, so it relaxes no check. */
     public void setMessageDelay(long delayNs) {
         if (leader != null) {
             leader.host.setMessageDelay(delayNs);

@@ -54,7 +54,7 @@ record ParentMachine(ParentController controller) implements StateMachine {
 
     @Override
     public long getLagNs() {
-        return controller.getMedianLagNs();
+        return controller.estimateLagNs();
     }
 
     @Override

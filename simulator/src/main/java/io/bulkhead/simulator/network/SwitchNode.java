@@ -72,7 +72,7 @@ public final class SwitchNode {
         return host;
     }
 
-    /** Notes that its domain has started to lie. That is an excuse until {@link #markRecovered}. */
+    /** Notes that its domain has started to lie. That exempts the paths through it until {@link #markRecovered}. */
     public void markCompromised() {
         lastLieNs = Long.MAX_VALUE;
     }

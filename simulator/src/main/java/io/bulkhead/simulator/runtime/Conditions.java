@@ -6,7 +6,7 @@ import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.Settings;
 
 /**
- * How slow the machines and the control network of a run are, and the controllers' settings. None of this is a fault, so it excuses nothing.
+ * How slow the machines and the control network of a run are, and the controllers' settings. None of this is a fault, so it relaxes no check.
  *
  * @param maxMessageDelayNs of most control messages
  * @param maxDelaySpikeNs of the other control messages

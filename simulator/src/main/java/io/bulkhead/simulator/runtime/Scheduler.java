@@ -3,6 +3,7 @@ package io.bulkhead.simulator.runtime;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -27,8 +28,10 @@ public final class Scheduler {
     private Conditions conditions = Conditions.FAST;
     private UnaryOperator<Runnable> taskForker = UnaryOperator.identity();
     private long maxHeapBytes;
+    private long minWorkerDelayNs;
     private long nowNs;
     private long eventCount;
+    private final AtomicReference<@Nullable Host> runningHost = new AtomicReference<>();
 
     /** {@code traceSink}, if not null, gets one line for each fault, request, control message and path change. */
     public Scheduler(long seed, @Nullable Consumer<String> traceSink) {
@@ -45,6 +48,15 @@ public final class Scheduler {
         return eventCount;
     }
 
+    /** Returns the host whose task is running. Any thread may call it. */
+    public @Nullable Host findRunningHost() {
+        return runningHost.getOpaque();
+    }
+
+    void setRunningHost(@Nullable Host host) {
+        runningHost.setOpaque(host);
+    }
+
     /** Returns the heap limit that every controller of the model sees, or 0 for none. */
     public long getMaxHeapBytes() {
         return maxHeapBytes;
@@ -52,6 +64,15 @@ public final class Scheduler {
 
     public void setMaxHeapBytes(long maxHeapBytes) {
         this.maxHeapBytes = maxHeapBytes;
+    }
+
+    /** Returns what each task on a worker of the model takes, beyond the delay that is drawn. */
+    public long getMinWorkerDelayNs() {
+        return minWorkerDelayNs;
+    }
+
+    public void setMinWorkerDelayNs(long minWorkerDelayNs) {
+        this.minWorkerDelayNs = minWorkerDelayNs;
     }
 
     /** Implements {@code Environment.forkTask} for every controller of the model. By default, the join runs the task. */

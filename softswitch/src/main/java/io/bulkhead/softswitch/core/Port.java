@@ -1,5 +1,7 @@
 package io.bulkhead.softswitch.core;
 
+import io.bulkhead.softswitch.pipeline.Egress;
+import io.bulkhead.softswitch.pipeline.Frame;
 import io.bulkhead.softswitch.pipeline.Messages;
 import java.util.Set;
 import org.projectfloodlight.openflow.protocol.OFPortDesc;
@@ -10,26 +12,40 @@ import org.projectfloodlight.openflow.types.OFPort;
 import org.projectfloodlight.openflow.types.U64;
 
 /** A physical port of a switch. */
-public final class Port {
+public final class Port implements Egress {
     private static final long LOCALLY_ADMINISTERED = 0x02_0000_0000_00L;
     private static final long MAX_SPEED_KBPS = 0xFFFF_FFFFL;
 
     private final int index;
     private final int number;
+    private Egress medium;
     private long speedKbps;
     boolean isUp = true;
     long receivedPacketCount;
     long receivedByteCount;
     private long receiveDropCount;
-    long transmittedPacketCount;
-    long transmittedByteCount;
+    private long transmittedPacketCount;
+    private long transmittedByteCount;
     private long queuedPacketCount;
     private long queuedByteCount;
 
-    Port(int index, int number, long speedKbps) {
+    Port(int index, int number, long speedKbps, SwitchOutput output) {
+        medium = (frame, nowNs) -> output.transmit(this, frame, nowNs);
         this.index = index;
         this.number = number;
         setSpeedKbps(speedKbps);
+    }
+
+    /** Sends the port's frames directly to {@code newMedium}, instead of {@link SwitchOutput#transmit}. */
+    public void attachMedium(Egress newMedium) {
+        medium = newMedium;
+    }
+
+    @Override
+    public void transmit(Frame frame, long nowNs) {
+        transmittedPacketCount++;
+        transmittedByteCount += frame.getLength();
+        medium.transmit(frame, nowNs);
     }
 
     /** Sets the speed that the port's description has. */

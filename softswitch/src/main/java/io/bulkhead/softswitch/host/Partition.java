@@ -32,9 +32,9 @@ public final class Partition {
     private final EventLoop eventLoop;
     private final LongSupplier clock;
     private final Fabric fabric;
-    private final BatchCodec outbox;
-    private final Consumer<List<byte[]>> batchRouter;
-    private final Queue<byte[]> inbox = new ConcurrentLinkedQueue<>();
+    private final Outbox outbox;
+    private final HostSchedule.Reader schedule;
+    private final Queue<Consumer<Fabric>> inbox = new ConcurrentLinkedQueue<>();
     private final Int2ObjectOpenHashMap<List<ControllerConnection>> connectionsBySwitch = new Int2ObjectOpenHashMap<>();
     private final List<ControllerConnection> unflushedConnections = new ArrayList<>();
 
@@ -51,15 +51,15 @@ public final class Partition {
             EventLoop eventLoop,
             LongSupplier clock,
             Fabric fabric,
-            BatchCodec outbox,
-            Consumer<List<byte[]>> batchRouter) {
+            Outbox outbox,
+            HostSchedule.Reader schedule) {
         this.index = index;
         this.tickNs = tickNs;
         this.eventLoop = eventLoop;
         this.clock = clock;
         this.fabric = fabric;
         this.outbox = outbox;
-        this.batchRouter = batchRouter;
+        this.schedule = schedule;
         lastTickNs = fabric.getTimeNs();
     }
 
@@ -105,7 +105,7 @@ public final class Partition {
     }
 
     /** Any thread may call it. */
-    void receiveBatch(byte[] batch, long nowNs) {
+    void receiveBatch(Consumer<Fabric> batch, long nowNs) {
         inbox.add(batch);
         long expectedWakeNs = wakeNs.get();
         if (expectedWakeNs > nowNs + tickNs && wakeNs.compareAndSet(expectedWakeNs, Long.MIN_VALUE)) {
@@ -136,10 +136,7 @@ public final class Partition {
             unflushedConnections.remove(unflushedConnections.size() - 1).flushOutput();
         }
         long nowNs = clock.getAsLong();
-        List<byte[]> batches = outbox.takeBatches(nowNs);
-        if (!batches.isEmpty()) {
-            batchRouter.accept(batches);
-        }
+        outbox.sendBatches(nowNs);
         scheduleTick(nowNs);
     }
 
@@ -154,9 +151,9 @@ public final class Partition {
 
     private void advanceFabric() {
         long nowNs = clock.getAsLong();
-        for (byte[] batch = inbox.poll(); batch != null; batch = inbox.poll()) {
-            nowNs = clock.getAsLong();
-            BatchCodec.deliverBatch(batch, fabric, nowNs);
+        schedule.scheduleNewTasks(this);
+        for (Consumer<Fabric> batch = inbox.poll(); batch != null; batch = inbox.poll()) {
+            batch.accept(fabric);
         }
         fabric.advanceTime(nowNs);
     }

@@ -18,7 +18,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -33,6 +35,7 @@ public final class SwitchHost implements AutoCloseable {
 
     private final SwitchHostConfig config;
     private final LongSupplier clock;
+    private final HostSchedule schedule;
     private final EventLoopGroup threads;
     private final Int2ObjectMap<Partition> partitions = new Int2ObjectLinkedOpenHashMap<>();
     private final List<Credentials> credentials = new ArrayList<>();
@@ -41,11 +44,14 @@ public final class SwitchHost implements AutoCloseable {
     private SwitchHost(SwitchHostConfig config, LongSupplier clock) {
         this.config = config;
         this.clock = clock;
+        schedule = new HostSchedule(clock);
         // The tunnels share a single partition's thread, or have an extra one, which Netty starts only if they exist.
         int partitionCount = config.layout().threadsPerHost();
         threads = new MultiThreadIoEventLoopGroup(
                 partitionCount == 1 ? 1 : partitionCount + 1,
-                new DefaultThreadFactory("switch"),
+                // A real switch does not wait for its controllers' cores. This is niceness -4, if the process may set
+                // that.
+                new DefaultThreadFactory("switch", Thread.MAX_PRIORITY),
                 NioIoHandler.newFactory());
     }
 
@@ -73,6 +79,16 @@ public final class SwitchHost implements AutoCloseable {
         return List.copyOf(partitions.values());
     }
 
+    /**
+     * Runs {@code task} on each partition's thread, at one time of all their fabrics. Returns that time, which is later than
+     * {@code notBeforeNs} only if that has passed.
+     */
+    public long scheduleInAllPartitions(long notBeforeNs, Consumer<Partition> task) {
+        long timeNs = schedule.addTask(notBeforeNs, task);
+        partitions.values().forEach(partition -> partition.getEventLoop().execute(partition::runTick));
+        return timeNs;
+    }
+
     /** Blocks until {@link #close} has stopped the threads. */
     public void awaitTermination() throws InterruptedException {
         threads.terminationFuture().await();
@@ -93,7 +109,7 @@ public final class SwitchHost implements AutoCloseable {
         int[] partitionBySwitch = layout.assignSwitches(config.wiring());
         for (int index = 0; index < layout.getPartitionCount(); index++) {
             if (layout.getHostOfPartition(index) == config.hostIndex()) {
-                BatchCodec outbox = new BatchCodec(index, layout.getPartitionCount());
+                Outbox outbox = new Outbox(index, layout.getPartitionCount(), partitions, this::sendRemoteBatches);
                 Fabric fabric = new Fabric(
                         config.wiring(),
                         new Fabric.Scope(index, partitionBySwitch),
@@ -102,7 +118,8 @@ public final class SwitchHost implements AutoCloseable {
                         observerFactory.apply(index),
                         clock.getAsLong());
                 partitions.put(
-                        index, new Partition(index, tickNs, threads.next(), clock, fabric, outbox, this::routeBatches));
+                        index,
+                        new Partition(index, tickNs, threads.next(), clock, fabric, outbox, schedule.new Reader()));
             }
         }
     }
@@ -144,20 +161,8 @@ public final class SwitchHost implements AutoCloseable {
         }
     }
 
-    private void routeBatches(List<byte[]> batches) {
-        List<byte[]> remoteBatches = new ArrayList<>();
-        long nowNs = clock.getAsLong();
-        for (byte[] batch : batches) {
-            Partition target = partitions.get(BatchCodec.getTargetPartition(batch));
-            if (target != null) {
-                target.receiveBatch(batch, nowNs);
-            } else {
-                remoteBatches.add(batch);
-            }
-        }
-        if (tunnels != null && !remoteBatches.isEmpty()) {
-            tunnels.sendBatches(remoteBatches);
-        }
+    private void sendRemoteBatches(List<byte[]> batches) {
+        Objects.requireNonNull(tunnels).sendBatches(batches);
     }
 
     private void receiveBatch(byte[] batch) {
@@ -167,6 +172,6 @@ public final class SwitchHost implements AutoCloseable {
             throw new IllegalArgumentException(
                     "received frames for partition " + index + ", which is on another host; the hosts' layouts differ");
         }
-        target.receiveBatch(batch, clock.getAsLong());
+        target.receiveBatch(fabric -> BatchCodec.deliverBatch(batch, fabric, clock.getAsLong()), clock.getAsLong());
     }
 }

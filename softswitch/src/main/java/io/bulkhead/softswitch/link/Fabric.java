@@ -72,14 +72,14 @@ public final class Fabric {
     private void addSwitch(int switchIndex, SwitchLimits limits, Scope scope) {
         Network network = wiring.getNetwork();
         long datapathId = network.switches().get(switchIndex).datapathId();
-        SwitchNode node = new SwitchNode(switchIndex, datapathId, limits, this, observer);
+        SwitchNode node = new SwitchNode(switchIndex, datapathId, limits, observer);
         nodes[switchIndex] = node;
         for (int id : wiring.getLinkEnds(switchIndex)) {
             Link link = network.links().get(Wiring.getLinkIndex(id));
             int peerId = Wiring.getOppositeEnd(id);
             Port port = node.openFlowSwitch.addPort(wiring.getPortOfLinkEnd(id), link.capacityKbps());
             LinkEnd linkEnd =
-                    new LinkEnd(id, link, node, port, scope.partitionBySwitch[wiring.getSwitchOfLinkEnd(peerId)]);
+                    new LinkEnd(id, link, this, node, port, scope.partitionBySwitch[wiring.getSwitchOfLinkEnd(peerId)]);
             linkEnds[id] = linkEnd;
             node.addLinkEnd(linkEnd);
             liveness.addLinkEnd(linkEnd);

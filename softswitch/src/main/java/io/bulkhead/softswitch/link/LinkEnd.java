@@ -2,12 +2,13 @@ package io.bulkhead.softswitch.link;
 
 import io.bulkhead.model.network.Link;
 import io.bulkhead.softswitch.core.Port;
+import io.bulkhead.softswitch.pipeline.Egress;
 import io.bulkhead.softswitch.pipeline.Frame;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a link: its transmitter, and what its port knows of the other end. */
-final class LinkEnd {
+final class LinkEnd implements Egress {
     /**
      * With a hello every 100 ms, the second one after a cut is missed 100 to 200 ms after it. No higher count is needed
      * against false alarms, because only a failure loses a hello.
@@ -31,19 +32,26 @@ final class LinkEnd {
 
     Condition condition = Condition.UP;
 
+    private final Fabric fabric;
     private Condition previousCondition = Condition.UP;
     private long conditionChangeNs = Long.MIN_VALUE;
     private Condition peerSwitchCondition = Condition.UP;
     private boolean hasReceivedHello;
     private int missedHelloCount;
 
-    LinkEnd(int id, Link link, SwitchNode node, Port port, int peerPartition) {
+    LinkEnd(int id, Link link, Fabric fabric, SwitchNode node, Port port, int peerPartition) {
         this.id = id;
+        this.fabric = fabric;
         this.node = node;
         this.port = port;
         this.peerPartition = peerPartition;
         latencyNs = link.latencyUs() * 1000L;
         transmitter = new Transmitter(link.capacityKbps());
+    }
+
+    @Override
+    public void transmit(Frame frame, long nowNs) {
+        fabric.transmit(this, frame);
     }
 
     /** Returns whether this end can transmit and receive. */

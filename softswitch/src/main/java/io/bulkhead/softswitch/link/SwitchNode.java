@@ -19,14 +19,12 @@ final class SwitchNode implements SwitchOutput {
     boolean isDeadlineScheduled;
 
     private final int index;
-    private final Fabric fabric;
     private final FabricObserver observer;
     private final IntArrayList endpointIndexes = new IntArrayList();
     private LinkEnd[] linkEnds = {};
 
-    SwitchNode(int index, long datapathId, SwitchLimits limits, Fabric fabric, FabricObserver observer) {
+    SwitchNode(int index, long datapathId, SwitchLimits limits, FabricObserver observer) {
         this.index = index;
-        this.fabric = fabric;
         this.observer = observer;
         openFlowSwitch = new OpenFlowSwitch(datapathId, limits, this);
     }
@@ -34,6 +32,7 @@ final class SwitchNode implements SwitchOutput {
     void addLinkEnd(LinkEnd linkEnd) {
         linkEnds = Arrays.copyOf(linkEnds, linkEnds.length + 1);
         linkEnds[linkEnd.port.getIndex()] = linkEnd;
+        linkEnd.port.attachMedium(linkEnd);
     }
 
     Port addAccessPort(int number, int endpointIndex) {
@@ -57,13 +56,10 @@ final class SwitchNode implements SwitchOutput {
         }
     }
 
+    /** Only access ports have no medium of their own. */
     @Override
     public void transmit(Port port, Frame frame, long nowNs) {
-        if (port.getIndex() < linkEnds.length) {
-            fabric.transmit(linkEnds[port.getIndex()], frame);
-        } else {
-            observer.onDelivered(frame, endpointIndexes.getInt(port.getIndex() - linkEnds.length));
-        }
+        observer.onDelivered(frame, endpointIndexes.getInt(port.getIndex() - linkEnds.length));
     }
 
     @Override

@@ -43,8 +43,8 @@ final class Transmitter {
     /** Returns whether the queue of {@code frame} accepts it. */
     boolean admitFrame(Frame frame, long nowNs) {
         lagEndNs = Math.max(lagEndNs, nowNs + frame.getLagNs());
-        OutputQueue queue = queues[frame.getQueueId()];
-        if (queue == null || idleFromNs <= nowNs) {
+        OutputQueue queue = idleFromNs <= nowNs ? null : queues[frame.getQueueId()];
+        if (queue == null) {
             return true;
         }
         return idleFromNs + queue.backlogNs - lagEndNs

@@ -31,6 +31,13 @@ public final class FlowEntry {
 
     final int priority;
     final long cookie;
+    long packetCount;
+    long byteCount;
+
+    /** The version of the tables that removed this entry, or last added one that takes some of its frames. */
+    long changeVersion;
+
+    final FlowTable table;
     long[] appliedActions = Actions.NONE;
     long[] writtenActions = Actions.NONE;
     boolean clearsActions;
@@ -40,9 +47,6 @@ public final class FlowEntry {
 
     @Nullable
     Meter meter;
-
-    long packetCount;
-    long byteCount;
 
     /** The next entry in the same bucket, in descending priority. */
     @Nullable
@@ -67,6 +71,7 @@ public final class FlowEntry {
         priority = flowMod.getPriority();
         cookie = flowMod.getCookie();
         tableId = flowMod.getTableId();
+        table = tables.getFlowTable(tableId);
         reportsRemoval = flowMod.hasFlag(FlowMod.SEND_FLOW_REMOVED);
         definition = flowMod.bytes;
         createdNs = nowNs;
@@ -102,6 +107,20 @@ public final class FlowEntry {
             }
             default -> throw new OpenFlowException(OFBadInstructionCode.UNSUP_INST);
         }
+    }
+
+    void countFrame(Frame frame, int length) {
+        table.matchedCount++;
+        packetCount++;
+        byteCount += length;
+        if (cookie != 0) {
+            frame.setCookie(cookie);
+        }
+    }
+
+    /** Returns whether some frame matches both this entry and {@code match}. */
+    boolean overlaps(FlowMatch match) {
+        return tuple.mask().intersect(match.mask).matches(copyKey(), match.key);
     }
 
     boolean hasAction(long action) {

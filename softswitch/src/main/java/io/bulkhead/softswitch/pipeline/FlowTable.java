@@ -17,11 +17,14 @@ public final class FlowTable {
     /** The number of entries of each tuple. */
     private int[] tupleSizes = {};
 
+    /** For each tuple, the lowest priority of an entry that a {@link CachedFrame} has used. */
+    private int[] minCachedPriorities = {};
+
     /** Each chain is in descending priority. The length is a power of two. */
     private @Nullable FlowEntry[] buckets = new FlowEntry[MIN_BUCKET_COUNT];
 
     private int entryCount;
-    long lookupCount;
+    long missCount;
     long matchedCount;
 
     FlowTable(int id) {
@@ -37,7 +40,7 @@ public final class FlowTable {
     }
 
     public long getLookupCount() {
-        return lookupCount;
+        return matchedCount + missCount;
     }
 
     public long getMatchedCount() {
@@ -98,13 +101,43 @@ public final class FlowTable {
     boolean hasOverlap(FlowMatch match, int priority) {
         for (FlowEntry head : buckets) {
             for (FlowEntry entry = head; entry != null; entry = entry.next) {
-                if (entry.priority == priority
-                        && entry.tuple.mask().intersect(match.mask).matches(entry.copyKey(), match.key)) {
+                if (entry.priority == priority && entry.overlaps(match)) {
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The tuples of a table's entries are interned.
+    void markCached(FlowEntry entry) {
+        int index = 0;
+        while (tuples[index] != entry.tuple) {
+            index++;
+        }
+        minCachedPriorities[index] = Math.min(minCachedPriorities[index], entry.priority);
+    }
+
+    /** Gives {@code version} to the cached entries from which a new entry with {@code match} and {@code priority} takes frames. */
+    @SuppressWarnings("ReferenceEquality")
+    void invalidateOverlapping(FlowMatch match, int priority, long version) {
+        for (int index = 0; index < tuples.length; index++) {
+            Tuple tuple = tuples[index];
+            if (minCachedPriorities[index] > priority || !tuple.canOverlap(match)) {
+                continue;
+            }
+            // Unless the match fixes every bit that the tuple examines, the entries may be in any bucket.
+            boolean hasOneBucket = tuple.mask().intersect(match.mask).equals(tuple.mask());
+            int firstIndex = hasOneBucket ? getBucketIndex(tuple.mask().computeHash(match.key)) : 0;
+            int endIndex = hasOneBucket ? firstIndex + 1 : buckets.length;
+            for (int bucketIndex = firstIndex; bucketIndex < endIndex; bucketIndex++) {
+                for (FlowEntry entry = buckets[bucketIndex]; entry != null; entry = entry.next) {
+                    if (entry.tuple == tuple && entry.priority <= priority && entry.overlaps(match)) {
+                        entry.changeVersion = version;
+                    }
+                }
+            }
+        }
     }
 
     void add(FlowEntry entry) {
@@ -113,6 +146,8 @@ public final class FlowTable {
             index = tuples.length;
             tuples = Arrays.copyOf(tuples, index + 1);
             tupleSizes = Arrays.copyOf(tupleSizes, index + 1);
+            minCachedPriorities = Arrays.copyOf(minCachedPriorities, index + 1);
+            minCachedPriorities[index] = Integer.MAX_VALUE;
             tuples[index] = entry.tuple.intern();
         }
         entry.tuple = tuples[index];
@@ -132,6 +167,7 @@ public final class FlowTable {
             int lastIndex = tuples.length - 1;
             tuples[index] = tuples[lastIndex];
             tupleSizes[index] = tupleSizes[lastIndex];
+            minCachedPriorities[index] = minCachedPriorities[lastIndex];
             tuples = Arrays.copyOf(tuples, lastIndex);
         }
     }

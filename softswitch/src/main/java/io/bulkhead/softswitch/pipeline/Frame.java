@@ -39,9 +39,17 @@ public final class Frame {
     private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
-    private final long[] key = new long[Field.KEY_WORD_COUNT];
-    private byte[] buffer;
-    private int start = HEADROOM;
+    private static final long[] NO_KEY = {};
+    private static final byte[] NO_BUFFER = {};
+
+    private long[] key = NO_KEY;
+    private byte[] buffer = NO_BUFFER;
+    private int start;
+    private int length;
+
+    /** If set, it has the bytes, and {@link #buffer} does not. */
+    private @Nullable CachedFrame cached;
+
     private boolean isKeyStale = true;
     private int inPort;
     private int queueId;
@@ -61,20 +69,53 @@ public final class Frame {
         if (length < ETHERNET_HEADER_LENGTH) {
             throw new IllegalArgumentException("frame length is " + length + "; expected at least 14");
         }
-        buffer = new byte[HEADROOM + length];
-        System.arraycopy(bytes, offset, buffer, HEADROOM, length);
+        copyBytes(bytes, offset, length);
+    }
+
+    Frame(CachedFrame cached) {
+        shareBytes(cached, cached.bytes.length);
     }
 
     public int getLength() {
-        return buffer.length - start;
+        return length;
     }
 
     public byte[] toByteArray() {
-        return Arrays.copyOfRange(buffer, start, buffer.length);
+        return cached != null ? cached.bytes.clone() : Arrays.copyOfRange(buffer, start, buffer.length);
     }
 
     public void writeTo(ByteBuffer output) {
-        output.put(buffer, start, getLength());
+        output.put(cached != null ? cached.bytes : buffer, cached != null ? 0 : start, length);
+    }
+
+    boolean hasBytes(byte[] bytes) {
+        return Arrays.equals(buffer, start, buffer.length, bytes, 0, bytes.length);
+    }
+
+    @Nullable
+    CachedFrame getCached() {
+        return cached;
+    }
+
+    /** {@code sharedLength} is the length of the bytes of {@code element}, which the caller knows without a cache miss. */
+    void shareBytes(CachedFrame element, int sharedLength) {
+        cached = element;
+        length = sharedLength;
+    }
+
+    /** Must precede every lookup and every change of the bytes. */
+    void unshareBytes() {
+        if (cached != null) {
+            copyBytes(cached.bytes, 0, length);
+            cached = null;
+        }
+    }
+
+    private void copyBytes(byte[] bytes, int offset, int byteCount) {
+        buffer = new byte[HEADROOM + byteCount];
+        System.arraycopy(bytes, offset, buffer, HEADROOM, byteCount);
+        start = HEADROOM;
+        length = byteCount;
     }
 
     /** Returns how much later than on an ideal network the frame is being forwarded, as after a slow tunnel. */
@@ -106,7 +147,7 @@ public final class Frame {
     }
 
     public int getEthType() {
-        return getShort(ETH_TYPE_OFFSET);
+        return cached != null ? Bytes.readU16(cached.bytes, ETH_TYPE_OFFSET) : getShort(ETH_TYPE_OFFSET);
     }
 
     /** Resets the state that belongs to one pass through one switch. */
@@ -173,6 +214,7 @@ public final class Frame {
     /** Returns the match fields in the layout of {@link Field}. The array is reused. */
     long[] getKey() {
         if (isKeyStale) {
+            key = key == NO_KEY ? new long[Field.KEY_WORD_COUNT] : key;
             extractKey();
             isKeyStale = false;
         }
@@ -331,6 +373,7 @@ public final class Frame {
         }
         System.arraycopy(buffer, start, buffer, start + distance, ETH_TYPE_OFFSET);
         start += distance;
+        length -= distance;
         SHORTS.set(buffer, start + ETH_TYPE_OFFSET, (short) ethType);
         isKeyStale = true;
     }

@@ -103,11 +103,10 @@ public final class Meter {
         }
     }
 
-    /** Counts {@code frame}, and returns whether it conforms to the rate. */
-    boolean admit(Frame frame, long nowNs) {
+    /** Counts a frame of {@code length} bytes, and returns whether it conforms to the rate. */
+    boolean admit(int length, long lagNs, long nowNs) {
         refill(nowNs);
-        recentLagNs = Math.max(recentLagNs, frame.getLagNs());
-        int length = frame.getLength();
+        recentLagNs = Math.max(recentLagNs, lagNs);
         packetCount++;
         byteCount += length;
         double cost = (flags & PKTPS) != 0 ? 1 : length * KILOBITS_PER_BYTE;

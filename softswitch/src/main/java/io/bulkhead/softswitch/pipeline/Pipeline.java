@@ -2,6 +2,7 @@ package io.bulkhead.softswitch.pipeline;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.types.OFPort;
 
@@ -20,6 +21,11 @@ public final class Pipeline {
 
         boolean isPortUp(int port);
 
+        /** Returns what {@link #output} does for {@code port}, or null if the cache must not bypass that method. */
+        default @Nullable Egress findEgress(int port) {
+            return null;
+        }
+
         default @Nullable FlowEntry findEntry(FlowTable table, long[] key) {
             return table.findBest(key, null);
         }
@@ -29,7 +35,7 @@ public final class Pipeline {
         }
 
         default boolean admit(Meter meter, Frame frame, long nowNs) {
-            return meter.admit(frame, nowNs);
+            return meter.admit(frame.getLength(), frame.getLagNs(), nowNs);
         }
     }
 
@@ -44,6 +50,9 @@ public final class Pipeline {
     /** The outcome of the current frame so far; null once a copy has been output. */
     private @Nullable DropReason dropReason;
 
+    /** Takes the result of the current frame; null if that is not a single output to a port. */
+    private @Nullable CachedFrame recording;
+
     public Pipeline(SwitchTables tables, Context context) {
         this.tables = tables;
         this.context = context;
@@ -51,9 +60,34 @@ public final class Pipeline {
 
     /** Takes ownership of {@code frame}, which has arrived on {@code inPort}. */
     public void forwardFrame(Frame frame, int inPort, long nowNs) {
+        CachedFrame cached = frame.getCached();
+        if (cached != null && cached.isValid(tables, inPort)) {
+            forwardCachedFrame(frame, cached, inPort, nowNs);
+            return;
+        }
         startFrame(frame, inPort);
+        if (cached != null) {
+            cached.clearResult();
+            recording = cached;
+        }
         runTables(frame, nowNs);
         finishFrame(frame);
+    }
+
+    private void forwardCachedFrame(Frame frame, CachedFrame cached, int inPort, long nowNs) {
+        frame.enterSwitch(inPort);
+        for (int index = 0; index < cached.getEntryCount(); index++) {
+            FlowEntry entry = cached.getEntry(index);
+            int length = cached.getLengthAtEntry(index);
+            entry.countFrame(frame, length);
+            if (entry.meter != null && !entry.meter.admit(length, frame.getLagNs(), nowNs)) {
+                context.drop(frame, DropReason.METERED);
+                return;
+            }
+        }
+        frame.setQueueId(cached.queueId);
+        frame.shareBytes(Objects.requireNonNull(cached.output), cached.outputLength);
+        Objects.requireNonNull(cached.egress).transmit(frame, nowNs);
     }
 
     /** Executes the actions that {@code packetOut} has from {@code startOffset} to {@code endOffset}. */
@@ -66,7 +100,9 @@ public final class Pipeline {
     }
 
     private void startFrame(Frame frame, int inPort) {
+        frame.unshareBytes();
         frame.enterSwitch(inPort);
+        recording = null;
         dropReason = DropReason.NO_OUTPUT;
     }
 
@@ -113,14 +149,13 @@ public final class Pipeline {
 
     private @Nullable FlowEntry matchFrame(FlowTable table, Frame frame) {
         FlowEntry entry = context.findEntry(table, frame.getKey());
-        table.lookupCount++;
-        if (entry != null) {
-            table.matchedCount++;
-            entry.packetCount++;
-            entry.byteCount += frame.getLength();
-            if (entry.cookie != 0) {
-                frame.setCookie(entry.cookie);
-            }
+        if (entry == null) {
+            table.missCount++;
+            return null;
+        }
+        entry.countFrame(frame, frame.getLength());
+        if (recording != null && !recording.addEntry(entry, frame.getLength())) {
+            recording = null;
         }
         return entry;
     }
@@ -173,8 +208,14 @@ public final class Pipeline {
                         return false;
                     }
                 }
-                case Actions.GROUP -> executeGroup(argument, mayTakeFrame ? frame : frame.copy(), entry, nowNs);
-                case Actions.OUTPUT -> executeOutput(argument, mayTakeFrame ? frame : frame.copy(), entry, nowNs);
+                case Actions.GROUP -> {
+                    recording = null;
+                    executeGroup(argument, mayTakeFrame ? frame : frame.copy(), entry, nowNs);
+                }
+                case Actions.OUTPUT -> {
+                    recording = mayTakeFrame ? recording : null;
+                    executeOutput(argument, mayTakeFrame ? frame : frame.copy(), entry, nowNs);
+                }
                 default -> frame.writeField(Actions.getHeaderField(action), action);
             }
         }
@@ -193,7 +234,12 @@ public final class Pipeline {
         } else if (port != frame.getInPort()) {
             // The specification sends a frame back only for an explicit IN_PORT.
             dropReason = null;
-            context.output(frame, port == IN_PORT ? frame.getInPort() : port, nowNs);
+            int outPort = port == IN_PORT ? frame.getInPort() : port;
+            Egress egress = recording == null ? null : context.findEgress(outPort);
+            if (recording != null && egress != null && frame.getTunnelId() == 0 && frame.getPreviousTunnelId() == 0) {
+                recording.finishResult(tables, frame, egress);
+            }
+            context.output(frame, outPort, nowNs);
         }
     }
 

@@ -49,6 +49,7 @@ public final class SwitchTables {
     private final int[] maxEntryCountsByTable = new int[TABLE_COUNT];
     private final Listener listener;
     private int entryCount;
+    private long version;
     private boolean restartsMeterCounters;
 
     /** {@code maxEntryCount} limits the entries of all flow tables together. */
@@ -67,6 +68,11 @@ public final class SwitchTables {
 
     public FlowTable getFlowTable(int tableId) {
         return flowTables[tableId];
+    }
+
+    /** Returns a number that increases with each change of a flow entry. */
+    long getVersion() {
+        return version;
     }
 
     public GroupTable getGroups() {
@@ -198,6 +204,9 @@ public final class SwitchTables {
                 && (entryCount >= maxEntryCount || table.getEntryCount() >= getMaxEntryCount(table.getId()))) {
             throw new OpenFlowException(OFFlowModFailedCode.TABLE_FULL);
         }
+        if (replaced == null) {
+            table.invalidateOverlapping(flowMod.match, entry.priority, ++version);
+        }
         putEntry(entry, replaced, flowMod);
     }
 
@@ -235,6 +244,7 @@ public final class SwitchTables {
 
     private void detachEntry(FlowEntry entry) {
         flowTables[entry.getTableId()].remove(entry);
+        entry.changeVersion = ++version;
         entryCount--;
         if (entry.meter != null) {
             entry.meter.entryCount--;

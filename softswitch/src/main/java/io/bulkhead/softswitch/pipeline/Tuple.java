@@ -21,6 +21,11 @@ public record Tuple(Mask mask, long ethTypeBits) {
         return INSTANCES.intern(this);
     }
 
+    /** Returns false if no frame can match both {@code match} and an entry of this tuple. */
+    boolean canOverlap(FlowMatch match) {
+        return ((match.key[1] ^ ethTypeBits) & mask.word1() & match.mask.word1() & ETH_TYPE_MASK) == 0;
+    }
+
     /** Returns false if no entry of this tuple can match {@code key}. */
     public boolean canMatch(long[] key) {
         return (key[1] & mask.word1() & ETH_TYPE_MASK) == ethTypeBits;

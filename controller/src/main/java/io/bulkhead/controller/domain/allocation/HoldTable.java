@@ -95,7 +95,7 @@ public final class HoldTable {
                 router -> router.answerRequest(reserve, credits, plan::findLeg),
                 result -> reserve.template().getAvoidsFaultyLinks() || isComplete(result));
         for (Leg leg : offer.legs()) {
-            if (!plan.isTrial && !admission.hasRoomForPlans(leg)) {
+            if (!plan.isWhatIf && !admission.hasRoomForPlans(leg)) {
                 return LegAnswer.newBuilder()
                         .setCorrection(CostCorrection.newBuilder().setInconclusive(true))
                         .build();
@@ -113,7 +113,7 @@ public final class HoldTable {
             legs.forEach(leg -> ledger.reserve(leg, bandwidthKbps));
             Hold hold = new Hold(flowKey, legs, bandwidthKbps, Ranks.COUNT);
             hold.overlay = ledger;
-            putHold(hold, !plan.isTrial);
+            putHold(hold, !plan.isWhatIf);
         }
     }
 
@@ -150,7 +150,7 @@ public final class HoldTable {
     private void scheduleSegments(Leg leg) {
         if (legTable.findLeg(leg.getId()) == null) {
             if (newLegs.isEmpty()) {
-                pipeline.addEarlyChange(this::putSegments);
+                pipeline.addSpeculativeChange(this::putSegments);
             }
             newLegs.add(leg);
         }

@@ -23,6 +23,9 @@ final class RevocableHolds {
     /** By directed link: the least rank that has taken some of it since the last report. */
     private final int[] takenRanks;
 
+    /** For each list of {@link #holders}: an upper bound of its {@link Hold#reportedFreeKbps}, which spares most lists a scan. */
+    private final int[] maxReportedKbps;
+
     private int holdCount;
 
     @SuppressWarnings("unchecked")
@@ -31,6 +34,7 @@ final class RevocableHolds {
         takenRanks = new int[2 * interior.graph.getLinkCount()];
         Arrays.fill(takenRanks, Ranks.COUNT);
         holders = (ObjectArrayList<Hold>[]) new ObjectArrayList<?>[takenRanks.length * Ranks.COUNT];
+        maxReportedKbps = new int[holders.length];
     }
 
     boolean isEmpty() {
@@ -60,6 +64,7 @@ final class RevocableHolds {
             list.removeIf(holder -> !holder.isRevocable);
         }
         list.add(hold);
+        maxReportedKbps[listIndex] = Math.max(maxReportedKbps[listIndex], hold.reportedFreeKbps);
     }
 
     void removeHold(Hold hold) {
@@ -104,14 +109,23 @@ final class RevocableHolds {
     }
 
     private void addLoweredFreeBandwidths(int link, int takenRank, Report.Builder report) {
-        long freeKbps = ledger.getResidualKbps(link) + ledger.getRevocableKbps(takenRank)[link];
         for (int rank = takenRank + 1; rank < Ranks.COUNT; rank++) {
-            List<Hold> list = holders[link * Ranks.COUNT + rank];
-            for (Hold hold : list == null ? List.<Hold>of() : list) {
-                freeKbps -= hold.isRevocable ? hold.bandwidthKbps : 0;
-                if (hold.isRevocable && Math.max(0, freeKbps) < hold.reportedFreeKbps) {
-                    hold.reportedFreeKbps = Integer.highestOneBit((int) Math.max(0, freeKbps));
-                    report.putLoweredFreeKbps(hold.flowKey, hold.reportedFreeKbps);
+            int listIndex = link * Ranks.COUNT + rank;
+            List<Hold> list = holders[listIndex];
+            long leastFreeKbps = ledger.getResidualKbps(link) + ledger.getRevocableKbps(rank)[link];
+            if (list == null || leastFreeKbps >= maxReportedKbps[listIndex]) {
+                continue;
+            }
+            long freeKbps = ledger.getResidualKbps(link) + ledger.getRevocableKbps(rank - 1)[link];
+            maxReportedKbps[listIndex] = 0;
+            for (Hold hold : list) {
+                if (hold.isRevocable) {
+                    freeKbps -= hold.bandwidthKbps;
+                    if (Math.max(0, freeKbps) < hold.reportedFreeKbps) {
+                        hold.reportedFreeKbps = Integer.highestOneBit((int) Math.max(0, freeKbps));
+                        report.putLoweredFreeKbps(hold.flowKey, hold.reportedFreeKbps);
+                    }
+                    maxReportedKbps[listIndex] = Math.max(maxReportedKbps[listIndex], hold.reportedFreeKbps);
                 }
             }
         }

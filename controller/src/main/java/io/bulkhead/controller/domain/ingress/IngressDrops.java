@@ -21,8 +21,8 @@ import java.util.function.ToLongFunction;
 public final class IngressDrops {
     private static final long RETENTION_MS = 60_000;
 
-    /** The parent applies one change of findings in 2 s. Hosts that exceed their meters may take only half of those. */
-    private static final long METER_REPORT_INTERVAL_NS = 4_000_000_000L;
+    /** The parent applies one change of findings in 2 s. Hosts that exceed their meters may take only two thirds of those. */
+    private static final long METER_REPORT_INTERVAL_NS = 3_000_000_000L;
 
     private final Environment environment;
     private final IngressTable flows;

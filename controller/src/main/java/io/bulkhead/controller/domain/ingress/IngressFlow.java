@@ -303,10 +303,9 @@ public final class IngressFlow {
                     LivePath.newBuilder().setVersion(path.version).setRouteLabel(path.getRouteLabel());
             if (path.isPlacedLocally()) {
                 live.setLatencyUs(path.getLeg().getLatencyUs())
-                        .setLegId(path.getLeg().getId())
-                        .setNeedsNoStandby(isWithinOneSwitch());
+                        .setLegId(path.getLeg().getId());
             }
-            status.addPaths(live);
+            status.addPaths(live.setNeedsNoStandby(isWithinOneSwitch()));
         }
         if (refusal != null) {
             status.setRefusal(refusal);

@@ -78,6 +78,20 @@ public final class PathFailures {
 
     /** Keeps the surviving old paths of each flow whose switch missed a move to paths that have failed since. */
     public void resumeReplacedPaths(int switchNumber, LongSet activeVersions) {
+        // The switch is written next, so a failure that no step has handled yet counts too.
+        for (IngressFlow flow : flows.getFlowsAt(switchNumber)) {
+            if (!flow.replacedPaths.isEmpty()) {
+                for (FlowPath path : flow.paths) {
+                    if (isFirstLegBroken(path)) {
+                        queueBrokenLeg(path, environment.getTimeNs());
+                    } else if (path.isRouteFailed()) {
+                        queuePath(path);
+                    }
+                }
+                addQueuedPaths(flow);
+            }
+        }
+        removeBrokenPaths(false);
         for (IngressFlow flow : flows.getFlowsAt(switchNumber)) {
             resumeReplacedPaths(flow, activeVersions);
         }
@@ -119,17 +133,21 @@ public final class PathFailures {
         for (FlowPath path : resources.getLivePaths()) {
             boolean isBroken = path.installedLeg.isBroken || (mayHaveDeadSwitch && isFirstLegBroken(path));
             if (isBroken && path.flow.paths.contains(path)) {
-                Leg leg = path.getLeg();
-                // The first leg belongs to this flow alone, but the exit port is the route's first link.
-                if (leg.hasExitPort() && !path.isRouteFailed() && interior.network.isPortDown(leg.getExitPort())) {
-                    routes.failRoute(path.getRouteLabel(), "their exit port is down", nowNs);
-                }
-                if (!path.isQueuedAsFailed && !path.flow.request.getDelegated()) {
-                    displacedTraffic.addBandwidth(path.flow.getSpec().getPriority(), path.bandwidthKbps, nowNs);
-                }
-                queuePath(path);
+                queueBrokenLeg(path, nowNs);
             }
         }
+    }
+
+    private void queueBrokenLeg(FlowPath path, long nowNs) {
+        Leg leg = path.getLeg();
+        // The first leg belongs to this flow alone, but the exit port is the route's first link.
+        if (leg.hasExitPort() && !path.isRouteFailed() && interior.network.isPortDown(leg.getExitPort())) {
+            routes.failRoute(path.getRouteLabel(), "their exit port is down", nowNs);
+        }
+        if (!path.isQueuedAsFailed && !path.flow.request.getDelegated()) {
+            displacedTraffic.addBandwidth(path.flow.getSpec().getPriority(), path.bandwidthKbps, nowNs);
+        }
+        queuePath(path);
     }
 
     public void findPathsOnRoute(Route failed) {
@@ -221,8 +239,10 @@ public final class PathFailures {
         }
         brokenPaths.clear();
         if (!programmedPaths.isEmpty()) {
-            pipeline.addEarlyChange(() -> removeEntries(programmedPaths));
-            pipeline.onEarlyChangesConfirmed(() -> programmedPaths.forEach(resources::finishRetirement));
+            // After the commit, the removals share each switch's write with the batch's generation.
+            pipeline.addSwitchChange(() -> removeEntries(programmedPaths));
+            pipeline.markRelease();
+            pipeline.onConfirmed(() -> programmedPaths.forEach(resources::finishRetirement));
         }
     }
 
@@ -234,6 +254,8 @@ public final class PathFailures {
 
     private void removeEntries(List<FlowPath> paths) {
         for (FlowPath path : paths) {
+            // The switch has yet to confirm a switchover.
+            dataPlane.markChanged(path.flow.getIngressSwitch());
             flows.programEntries(path.flow, path.flow.programmedPaths);
         }
     }
@@ -271,7 +293,7 @@ public final class PathFailures {
             }
         }
         if (switchoverCount > earlierCount) {
-            dataPlane.flush(() -> {});
+            dataPlane.sendSwitchovers();
         }
     }
 

@@ -7,6 +7,7 @@ import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.controller.domain.state.LegTable;
 import io.bulkhead.controller.domain.state.UpdatePipeline;
 import io.bulkhead.controller.domain.transit.HopTable;
+import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Activate;
 import io.bulkhead.protocol.Ready;
 import io.bulkhead.replication.Write;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class HopActivation {
     private final Interior interior;
     private final UpdatePipeline pipeline;
+    private final DataPlane dataPlane;
     private final HopTable hops;
     private final LegTable legs;
     private final CapacityLedger ledger;
@@ -62,6 +64,7 @@ final class HopActivation {
         this.hops = hops;
         interior = context.interior;
         pipeline = context.pipeline;
+        dataPlane = context.dataPlane;
         legs = context.legs;
         ledger = interior.router.getLedger();
         for (int index = 0; index < Math.min(activate.getFullPortsCount(), activate.getExcessKbpsCount()); index++) {
@@ -151,6 +154,10 @@ final class HopActivation {
         withdrawnPaths.forEach(path -> addToLinks(excessKbps, path.getLeg(), path.bandwidthKbps));
         for (FlowPath path : withdrawnPaths) {
             if (!path.flow.programmedPaths.contains(path) && path.isBroken()) {
+                if (isNeeded(path.getLeg())) {
+                    // Ready must wait until the switch has confirmed the switchover.
+                    dataPlane.markChanged(path.flow.getIngressSwitch());
+                }
                 creditPath(path);
             }
         }

@@ -40,7 +40,7 @@ public final class PlanPart {
     }
 
     final long id;
-    public final boolean isTrial;
+    public final boolean isWhatIf;
     final Int2ObjectMap<Entry> entries = new Int2ObjectOpenHashMap<>();
 
     private final DomainContext context;
@@ -64,7 +64,7 @@ public final class PlanPart {
         this.context = context;
         this.selection = selection;
         id = command.getPlan();
-        isTrial = command.getIsTrial();
+        isWhatIf = command.getIsWhatIf();
         failedLinks = selection.links;
         failedPorts = command.getFailedPortsList().stream()
                 .mapToInt(Integer::intValue)
@@ -80,7 +80,7 @@ public final class PlanPart {
         if (!selection.isEmpty()) {
             reportCosts();
             context.legs.streamLegs().forEach(this::reportIfBroken);
-            getReport().setIsIncomplete(isTrial && selection.mayHaveUnknownLegs(context));
+            getReport().setIsIncomplete(isWhatIf && selection.mayHaveUnknownLegs(context));
         }
     }
 
@@ -175,7 +175,7 @@ public final class PlanPart {
                                     ? PlanReport.State.INTACT
                                     : isFailed() ? PlanReport.State.FAILED : PlanReport.State.DAMAGED);
         }
-        return downCount > previousCount && !isTrial;
+        return downCount > previousCount && !isWhatIf;
     }
 
     boolean isFailed() {

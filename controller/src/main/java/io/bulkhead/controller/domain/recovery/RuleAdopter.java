@@ -193,6 +193,9 @@ public final class RuleAdopter {
             }
         }
         rules.ingresses().forEach(rule -> adoptFlow(switchNumber, rule));
+        if (!generations.hasRestarted(switchNumber)) {
+            context.linkVerifier.ports.discardDrops(switchNumber);
+        }
         context.pipeline.addWrite(generations.markAdopted(switchNumber));
         context.pipeline.markAwaited();
         context.interior.network.markFailure();

@@ -111,6 +111,17 @@ public final class Interior {
     }
 
     /** No later search uses these elements. The legs on them go on forwarding. */
+    public boolean isSwitchDrained(int switchNumber) {
+        return drainedSwitches.get(switchNumber);
+    }
+
+    /** Also true if a switch at its end is drained. */
+    public boolean isLinkDrained(InteriorLink link) {
+        return drainedLinks.get(link.getNumber())
+                || isSwitchDrained(link.getSwitchA())
+                || isSwitchDrained(link.getSwitchB());
+    }
+
     void setDrained(BitSet links, BitSet switches) {
         drainedLinks = links;
         drainedSwitches = switches;

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain.state;
 
+import com.google.common.primitives.Ints;
 import io.bulkhead.controller.CounterBuffer;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.protocol.BrokenPath;
@@ -147,7 +148,7 @@ public final class ReportBuffer {
         return !hasAwaitedEvents() && !hasProbes() && counters.isEmpty() && inspectionReplies.isEmpty();
     }
 
-    public void drainTo(Report.Builder report) {
+    public void drainTo(Report.Builder report, long nowNs) {
         replies.drainTo(report);
         report.addAllInspectionReplies(inspectionReplies)
                 .addAllBrokenPaths(brokenPaths)
@@ -160,7 +161,8 @@ public final class ReportBuffer {
         removedFlows.forEach(report::addRemovedFlows);
         fencedFlows.forEach(report::addFencedFlows);
         probeNonces.forEach(report::addReceivedProbes);
-        probeTimesNs.forEach(report::addProbeTimesNs);
+        probeTimesNs.forEach(
+                timeNs -> report.addProbeTimesNs(timeNs).addProbeWaitsUs(Ints.saturatedCast((nowNs - timeNs) / 1_000)));
         failedRoutes.forEach(report::addFailedRoutes);
         unconfirmedRoutes.forEach(report::addUnconfirmedRoutes);
         clear();

@@ -70,6 +70,7 @@ public final class UpdatePipeline {
     private static final class Batch extends StateSequence<BatchState> {
         final long number;
         final List<Write> writes = new ArrayList<>();
+        final List<Runnable> speculativeChanges = new ArrayList<>();
         Urgency urgency = Urgency.DEFERRABLE;
         long openedAtNs;
 
@@ -131,6 +132,11 @@ public final class UpdatePipeline {
     /** Runs {@code change}, which calls the data plane, before the next move and as the open batch is submitted. */
     public void addEarlyChange(Runnable change) {
         earlyChanges.addEntryAction(FlushState.PROGRAMMING, change);
+    }
+
+    /** As {@link #addEarlyChange}, but no move waits for it. */
+    public void addSpeculativeChange(Runnable change) {
+        open.speculativeChanges.add(change);
     }
 
     /** Runs {@code action} once the switches have answered for the early changes so far, and before any later move. */
@@ -199,7 +205,10 @@ public final class UpdatePipeline {
     }
 
     public boolean hasOpenChanges() {
-        return !open.writes.isEmpty() || open.hasEntryActions() || earlyChanges.hasEntryActions();
+        return !open.writes.isEmpty()
+                || !open.speculativeChanges.isEmpty()
+                || open.hasEntryActions()
+                || earlyChanges.hasEntryActions();
     }
 
     public boolean hasOpenMoves() {
@@ -269,6 +278,7 @@ public final class UpdatePipeline {
     }
 
     private void submitBatch() {
+        open.speculativeChanges.forEach(Runnable::run);
         flushEarlyChanges(() -> {});
         open.enterState(BatchState.CLOSING);
         Batch batch = open;

@@ -431,7 +431,7 @@ public final class HopTable {
         int entrySwitch = installed.getLeg().getStartSwitch();
         if (!interior.network.isSwitchSettled(entrySwitch, false)) {
             reports.addUnconfirmedRoute(installed.route.label);
-            // A hop that has not lingered was shut without the word of its sources, which may still send.
+            // A hop whose removal was not deferred was shut without the word of its sources, which may still send.
             if (installed.removedKbps > 1) {
                 int label = generations.isAhead(entrySwitch) ? PortLoads.DISCARDED_LABEL : installed.route.label;
                 interior.addStalePath(installed.getLeg(), installed.removedKbps, label);

@@ -6,6 +6,7 @@ import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,11 @@ final class NeighbourChannel {
     private static final long FRAME_COST_NS = 500_000;
     private static final int MAX_FRAME_BURST = 1000;
 
+    /** Keeps a neighbour that changes its token in every frame from having the notices repeated as often. */
+    private static final long MIN_REPLAY_INTERVAL_NS = 100_000_000;
+
+    private record Notice(IntArrayList routeLabels, long sentNs) {}
+
     private final int port;
     private final DataPlane dataPlane;
     private final TokenBucket frameLimiter;
@@ -39,6 +45,12 @@ final class NeighbourChannel {
     private IntArrayList routesSentOnce = new IntArrayList();
     private IntArrayList routesSentTwice = new IntArrayList();
     private long nextRepeatAtNs;
+
+    /** The notices that are still current. A new token means a new leader, which has missed them. */
+    private final ArrayDeque<Notice> recentNotices = new ArrayDeque<>();
+
+    private boolean isReplayDue;
+    private long nextReplayAtNs;
     private boolean isDown;
     private long sentToken;
     private long receivedToken;
@@ -59,6 +71,7 @@ final class NeighbourChannel {
         this.port = port;
         this.dataPlane = dataPlane;
         nextTokenReportAtNs = nowNs;
+        nextReplayAtNs = nowNs;
         frameLimiter = new TokenBucket(MAX_FRAME_BURST, FRAME_COST_NS);
     }
 
@@ -103,6 +116,7 @@ final class NeighbourChannel {
             // The frame may be a delayed copy with an old token; the reply to the handshake corrects that.
             receivedToken = message.getToken();
             isReceivedTokenChanged = true;
+            isReplayDue = true;
             restartHandshake(nowNs);
         } else if (message.getReceivedToken() == sentToken) {
             nextTokenAtNs = nowNs + TOKEN_REFRESH_INTERVAL_NS;
@@ -119,7 +133,9 @@ final class NeighbourChannel {
     }
 
     void sendDueFrames(long nowNs) {
+        replayNotices(nowNs);
         if (!unsentRoutes.isEmpty()) {
+            recentNotices.add(new Notice(unsentRoutes.clone(), nowNs));
             sendFailedRoutes(unsentRoutes, nowNs);
             if (routesSentOnce.isEmpty() && routesSentTwice.isEmpty()) {
                 nextRepeatAtNs = nowNs + REPEAT_INTERVAL_NS;
@@ -148,7 +164,19 @@ final class NeighbourChannel {
         }
     }
 
-    private void sendFailedRoutes(IntArrayList routeLabels, long nowNs) {
+    /** Each keeps the time of its first frame, so the neighbour ignores it as soon as it would ignore that frame. */
+    private void replayNotices(long nowNs) {
+        while (!recentNotices.isEmpty() && nowNs - recentNotices.element().sentNs() > MAX_NOTICE_AGE_NS) {
+            recentNotices.remove();
+        }
+        if (isReplayDue && nowNs - nextReplayAtNs >= 0) {
+            isReplayDue = false;
+            nextReplayAtNs = nowNs + MIN_REPLAY_INTERVAL_NS;
+            recentNotices.forEach(notice -> sendFailedRoutes(notice.routeLabels(), notice.sentNs()));
+        }
+    }
+
+    private void sendFailedRoutes(IntArrayList routeLabels, long noticeTimeNs) {
         if (isDown) {
             return;
         }
@@ -156,7 +184,7 @@ final class NeighbourChannel {
             int to = Math.min(routeLabels.size(), from + MAX_ROUTES_PER_FRAME);
             NeighbourMessage.Builder message = NeighbourMessage.newBuilder()
                     .setReceivedToken(receivedToken)
-                    .setReceiverTimeNs(nowNs + Math.max(clockOffsetNs, earlierClockOffsetNs));
+                    .setReceiverTimeNs(noticeTimeNs + Math.max(clockOffsetNs, earlierClockOffsetNs));
             for (int index = from; index < to; index++) {
                 message.addFailedRoutes(routeLabels.getInt(index));
             }

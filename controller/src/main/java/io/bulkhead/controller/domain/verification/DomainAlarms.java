@@ -4,8 +4,10 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.bulkhead.controller.domain.state.DomainContext;
+import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.controller.domain.state.NetworkState;
 import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.model.network.LinkCapacities;
@@ -22,7 +24,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A domain's alarms at one instant. Its operators get the elements' names, and the parent only their number. */
 public final class DomainAlarms {
@@ -62,6 +66,7 @@ public final class DomainAlarms {
         }
     }
 
+    private final Interior interior;
     private final NetworkState network;
     private final HashFunction elementHash;
 
@@ -69,6 +74,7 @@ public final class DomainAlarms {
     private final Map<Kind, Map<String, String>> elementsByKind = new EnumMap<>(Kind.class);
 
     public DomainAlarms(DomainContext context) {
+        interior = context.interior;
         network = context.interior.network;
         long secret = context.interior.inventory.getLegIdKey();
         elementHash = Hashing.sipHash24(~secret, secret);
@@ -218,6 +224,26 @@ public final class DomainAlarms {
         return Longs.asList(keys);
     }
 
+    /** Returns the IDs of the drained elements of the type that {@code kind} is about. */
+    private Set<String> listDrainedIds(Kind kind) {
+        DomainInventory inventory = interior.inventory;
+        Stream<String> ids;
+        if (kind.name().startsWith("INTERIOR_LINK_")) {
+            ids = inventory.getLinksList().stream()
+                    .filter(interior::isLinkDrained)
+                    .map(InteriorLink::getId);
+        } else if (kind.name().startsWith("ACCESS_PORT_")) {
+            ids = inventory.getEndpointsList().stream()
+                    .filter(endpoint -> interior.isSwitchDrained(endpoint.getSwitchNumber()))
+                    .map(AccessPort::getId);
+        } else {
+            ids = inventory.getSwitchesList().stream()
+                    .filter(entry -> kind != Kind.HOP_LIMIT_REACHED && interior.isSwitchDrained(entry.getNumber()))
+                    .map(SwitchEntry::getId);
+        }
+        return ids.collect(Collectors.toSet());
+    }
+
     ChildAlarms summarizeForParent() {
         ChildAlarms.Builder alarms = ChildAlarms.newBuilder();
         elementsByKind.forEach((kind, elements) -> {
@@ -232,6 +258,7 @@ public final class DomainAlarms {
                     .setSubject(SUBJECT)
                     .setDetail(detail)
                     .setElementCount(elements.size())
+                    .setDrained(listDrainedIds(kind).containsAll(elements.keySet()))
                     .addAllElementKeys(computeKeys(kind, elements.keySet())));
         });
         return alarms.build();

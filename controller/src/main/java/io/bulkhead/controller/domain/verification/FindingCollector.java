@@ -79,6 +79,9 @@ final class FindingCollector {
     }
 
     private void addPortFindings(Findings.Builder findings) {
+        if (context.linkVerifier.ports.getFaultyPorts().isEmpty()) {
+            return;
+        }
         for (PortCondition port : context.linkVerifier.ports.getFaultyPorts()) {
             if (port.kind == PortCondition.Kind.BOUNDARY) {
                 findings.addPorts(describePort(port, port.number));

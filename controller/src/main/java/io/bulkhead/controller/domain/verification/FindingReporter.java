@@ -7,7 +7,6 @@ import io.bulkhead.protocol.ChildAlarms;
 import io.bulkhead.protocol.Findings;
 import io.bulkhead.protocol.InteriorAlarm;
 import io.bulkhead.protocol.Report;
-import io.bulkhead.replication.TokenBucket;
 import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -17,12 +16,15 @@ import org.slf4j.LoggerFactory;
 public final class FindingReporter {
     private static final long REFRESH_INTERVAL_NS = 500_000_000;
     private static final long RESERVATION_INTERVAL_NS = 2_000_000_000;
+
+    /** The sums take a scan of all flows and hops, so they are rarer while no port has a fault. */
+    private static final long FAULTLESS_RESERVATION_INTERVAL_NS = 10_000_000_000L;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(FindingReporter.class);
 
     private final DomainContext context;
     private final HopTable hops;
     private final IngressTable flows;
-    private final TokenBucket reservationLimit = new TokenBucket(1, RESERVATION_INTERVAL_NS);
     private final FindingCollector collector;
     private Findings findings = Findings.getDefaultInstance();
     private ChildAlarms alarms = ChildAlarms.getDefaultInstance();
@@ -30,6 +32,7 @@ public final class FindingReporter {
     private boolean areFindingsChanged;
     private boolean areAlarmsChanged;
     private long refreshedNs;
+    private long reservationsSummedNs;
 
     public FindingReporter(DomainContext context, HopTable hops, IngressTable flows) {
         this.hops = hops;
@@ -37,6 +40,7 @@ public final class FindingReporter {
         this.context = context;
         collector = new FindingCollector(context, flows);
         refreshedNs = context.environment.getTimeNs();
+        reservationsSummedNs = refreshedNs - FAULTLESS_RESERVATION_INTERVAL_NS;
     }
 
     /** Only this periodic refresh logs, because a switchover waits for the one after a change of the network. */
@@ -44,7 +48,10 @@ public final class FindingReporter {
         if (nowNs - refreshedNs < REFRESH_INTERVAL_NS || !context.interior.network.isSynchronized()) {
             return;
         }
-        if (reservationLimit.tryAcquire(nowNs)) {
+        boolean isFaultless = context.linkVerifier.ports.getFaultyPorts().isEmpty();
+        if (nowNs - reservationsSummedNs
+                >= (isFaultless ? FAULTLESS_RESERVATION_INTERVAL_NS : RESERVATION_INTERVAL_NS)) {
+            reservationsSummedNs = nowNs;
             PortReservations.updatePorts(context, hops, flows);
         }
         List<InteriorAlarm> present = refreshState(nowNs).listForOperators();

@@ -51,6 +51,10 @@ final class Heartbeat {
         return isAwaited;
     }
 
+    boolean isUndecided() {
+        return isAwaited && missingCount > 0 && !isMissing();
+    }
+
     boolean isMissing() {
         return missingCount == MIN_MISSING_COUNT;
     }

@@ -243,20 +243,20 @@ public final class LegCounters {
         LossyLegs verdicts = context.linkVerifier.lossyLegs;
         sink.loss.expireHoldDown(nowNs);
         if (!sink.loss.isLossy()) {
-            sink.blamedLegs.forEach(verdicts::removeVerdict);
-            sink.blamedLegs = List.of();
-        } else if (sink.blamedLegs.isEmpty()) {
+            sink.suspectLegs.forEach(verdicts::removeVerdict);
+            sink.suspectLegs = List.of();
+        } else if (sink.suspectLegs.isEmpty()) {
             // Nothing else verifies a disconnected switch, so it is the likely cause.
             List<Leg> unverifiedLegs = sink.listActiveLegs().stream()
                     .filter(this::crossesUnreadySwitch)
                     .toList();
-            sink.blamedLegs = unverifiedLegs.isEmpty() ? sink.listActiveLegs() : unverifiedLegs;
-            sink.blamedLegs.forEach(
+            sink.suspectLegs = unverifiedLegs.isEmpty() ? sink.listActiveLegs() : unverifiedLegs;
+            sink.suspectLegs.forEach(
                     leg -> verdicts.addVerdict(leg, !unverifiedLegs.isEmpty() || sink.hasLostPackets(leg), nowNs));
-        } else if (sink.blamedLegs.stream().allMatch(sink::hasSenderOn)) {
-            sink.blamedLegs.forEach(leg -> verdicts.addVerdict(leg, false, nowNs));
+        } else if (sink.suspectLegs.stream().allMatch(sink::hasSenderOn)) {
+            sink.suspectLegs.forEach(leg -> verdicts.addVerdict(leg, false, nowNs));
         } else {
-            sink.blamedLegs.stream().filter(sink::hasSenderOn).forEach(verdicts::removeDoubt);
+            sink.suspectLegs.stream().filter(sink::hasSenderOn).forEach(verdicts::removeDoubt);
             return false;
         }
         return true;

@@ -41,7 +41,7 @@ public final class LegInspector {
     }
 
     private @Nullable Leg findLeg(LegQuery query) {
-        return context.legs.findLeg(query.getFirstLegId() == 0 ? query.getLegId() : query.getFirstLegId());
+        return context.holds.findLeg(query.getFirstLegId() == 0 ? query.getLegId() : query.getFirstLegId());
     }
 
     private LegProperties describeLeg(Leg leg, LegQuery query) {
@@ -51,14 +51,19 @@ public final class LegInspector {
                 .anyMatch(other -> other != null && !graph.areDisjoint(leg, other, query.getPartner()));
         LegProperties.Builder properties = LegProperties.newBuilder()
                 .setIsInvalid(missesRoute || overlapsPartner)
+                .setIsComplete(true)
                 .setLatencyUs(leg.getLatencyUs())
                 .addAllSharedSrlgs(Ints.asList(graph.getSharedSrlgs(leg)));
         for (int link : leg.getLinks()) {
-            if (context.interior.router.getLedger().getResidualKbps(link)
-                    < graph.getCapacityKbps(link) - graph.getToleratedKbps(link)) {
+            long residualKbps = context.interior.router.getLedger().getResidualKbps(link);
+            if (residualKbps < 0) {
                 // The ID of a leg is a keyed hash, so it names no interior link.
-                Leg opaque = graph.createLeg(graph.getFromSwitch(link), new int[] {link}, Leg.NO_EXIT_PORT);
-                properties.addBottlenecksBuilder().setId(opaque.getId()).setAvailableKbps(getAvailableKbps(link));
+                long id = graph.createLeg(graph.getFromSwitch(link), new int[] {link}, Leg.NO_EXIT_PORT)
+                        .getId();
+                properties.addOverbookingsBuilder().setId(id).setExcessKbps(-residualKbps);
+                if (residualKbps < graph.getCapacityKbps(link) - graph.getToleratedKbps(link)) {
+                    properties.addBottlenecksBuilder().setId(id).setAvailableKbps(getAvailableKbps(link));
+                }
             }
         }
         return properties.build();

@@ -18,7 +18,7 @@ final class LegSink {
     final LinkLossDetector loss = new LinkLossDetector();
 
     /** The legs that the present verdict is about. */
-    List<Leg> blamedLegs = List.of();
+    List<Leg> suspectLegs = List.of();
 
     /** A flow's counter may be older than its move to this exit, so its first reading is ignored. */
     private final boolean isExit;

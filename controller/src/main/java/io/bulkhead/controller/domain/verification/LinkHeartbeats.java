@@ -1,16 +1,22 @@
 package io.bulkhead.controller.domain.verification;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.openflow.DataPlane;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 
 /**
- * Sends a token of full size over each link in each round. One loopback token covers both directions of an interior link. Only
+ * Sends tokens of full size over each link. One loopback token covers both directions of an interior link. Only
  * if that is missing does each direction get its own tokens, of both sizes.
  */
 final class LinkHeartbeats {
+    private static final int ROUNDS_PER_TOKEN = 2;
+
     /** For a link without reservations. */
     private static final int ROUNDS_PER_IDLE_TOKEN = 10;
 
@@ -35,6 +41,9 @@ final class LinkHeartbeats {
     /** By link number. */
     private final BitSet awaitedLoopbacks = new BitSet();
 
+    /** For each link, the direction in which its loopback token starts. */
+    private final List<LinkDirection> loopbackDirections = new ArrayList<>();
+
     /** {@code directions} has the two of each link in a row. */
     LinkHeartbeats(Interior interior, DataPlane dataPlane, PortMonitor ports, List<LinkDirection> directions) {
         this.interior = interior;
@@ -42,11 +51,33 @@ final class LinkHeartbeats {
         this.ports = ports;
         this.directions = directions;
         hostFrameLength = ETHERNET_HEADER_LENGTH + Network.getHostMtu(interior.inventory);
+        BitSet passiveSwitches = selectPassiveSwitches(directions);
+        for (int index = 0; index < directions.size(); index += 2) {
+            boolean isPassive = passiveSwitches.get(directions.get(index).fromSwitch);
+            loopbackDirections.add(directions.get(isPassive ? index + 1 : index));
+        }
+    }
+
+    /**
+     * Returns switches of which no two are neighbours, so that the others can send all loopback tokens. A write to a switch
+     * costs far more than a further token in it.
+     */
+    private static BitSet selectPassiveSwitches(List<LinkDirection> directions) {
+        ListMultimap<Integer, LinkDirection> exitsBySwitch =
+                Multimaps.index(directions, direction -> direction.fromSwitch);
+        BitSet passiveSwitches = new BitSet();
+        exitsBySwitch.keySet().stream()
+                .sorted(Comparator.comparingInt(
+                        number -> exitsBySwitch.get(number).size()))
+                .forEachOrdered(number -> passiveSwitches.set(
+                        number,
+                        exitsBySwitch.get(number).stream().noneMatch(exit -> passiveSwitches.get(exit.toSwitch))));
+        return passiveSwitches;
     }
 
     void startRound(long round) {
         for (int index = 0; index < directions.size(); index += 2) {
-            checkLink(directions.get(index), directions.get(index + 1), round);
+            checkLink(directions.get(index), directions.get(index + 1), loopbackDirections.get(index / 2), round);
         }
         // The neighbour does the same, so each end checks the frames that it receives.
         for (PortCondition port : ports.getBoundaryPorts().values()) {
@@ -56,7 +87,20 @@ final class LinkHeartbeats {
         }
     }
 
-    private void checkLink(LinkDirection forward, LinkDirection reverse, long round) {
+    /** Between two rounds, repeats the tokens of the links whose loopback token was missing. */
+    void repeatTokens() {
+        for (int index = 0; index < directions.size(); index += 2) {
+            LinkDirection forward = directions.get(index);
+            LinkDirection reverse = directions.get(index + 1);
+            if ((forward.heartbeat.isUndecided() || reverse.heartbeat.isUndecided())
+                    && interior.network.isLinkReportedUp(forward.linkNumber)) {
+                sendOwnTokens(forward, false);
+                sendOwnTokens(reverse, false);
+            }
+        }
+    }
+
+    private void checkLink(LinkDirection forward, LinkDirection reverse, LinkDirection loopback, long round) {
         int link = forward.linkNumber;
         if (!interior.network.isLinkReportedUp(link)) {
             awaitedLoopbacks.clear(link);
@@ -66,13 +110,19 @@ final class LinkHeartbeats {
             sendOwnTokens(forward, awaitedLoopbacks.get(link));
             sendOwnTokens(reverse, awaitedLoopbacks.get(link));
             awaitedLoopbacks.clear(link);
-        } else if (interior.getReservedKbps(2 * link) + interior.getReservedKbps(2 * link + 1) > 0
-                || (round + link) % ROUNDS_PER_IDLE_TOKEN == 0
+        } else if ((round + loopback.fromSwitch) % (isInUse(link) ? ROUNDS_PER_TOKEN : ROUNDS_PER_IDLE_TOKEN) == 0
                 || !forward.heartbeat.hasArrivedOnce()) {
             awaitedLoopbacks.set(link);
             dataPlane.sendLoopbackToken(
-                    forward.fromSwitch, forward.fromPort, getNonce(link, LOOPBACK), hostFrameLength + 2 * LABEL_LENGTH);
+                    loopback.fromSwitch,
+                    loopback.fromPort,
+                    getNonce(link, LOOPBACK),
+                    hostFrameLength + 2 * LABEL_LENGTH);
         }
+    }
+
+    private boolean isInUse(int link) {
+        return interior.getReservedKbps(2 * link) + interior.getReservedKbps(2 * link + 1) > 0;
     }
 
     private static boolean needsOwnTokens(LinkDirection direction) {

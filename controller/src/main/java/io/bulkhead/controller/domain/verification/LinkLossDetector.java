@@ -31,6 +31,13 @@ final class LinkLossDetector {
 
     private static final long MAX_HOLD_DOWN_NS = 32 * INITIAL_HOLD_DOWN_NS;
 
+    /** The interval in which an outage ends has loss, and so may the next one, since counters lag. */
+    private static final int OUTAGE_END_INCREASE_COUNT = 2;
+
+    // What ends the first hold-down after an outage.
+    private static final int RECOVERY_SAMPLE_COUNT = 3;
+    private static final int RECOVERY_PACKET_COUNT = 16;
+
     private boolean hasSample;
     private long previousSentCount;
     private long previousReceivedCount;
@@ -46,6 +53,10 @@ final class LinkLossDetector {
 
     private int increaseCount;
     private int steadySampleCount;
+
+    /** Positive while all recent loss belongs to an outage, in which nothing arrived. Each increase with arrivals lowers it. */
+    private int outageScore;
+
     private boolean isLossy;
     private long provenAtNs;
     private long holdDownNs;
@@ -74,6 +85,9 @@ final class LinkLossDetector {
         long increase = sentCount - receivedCount - referenceDeficit;
         if (increase >= MIN_DEFICIT_INCREASE && increase * MAX_PACKETS_PER_LOSS >= sentCount - referenceSentCount) {
             increaseCount++;
+            outageScore = receivedCount == previousReceivedCount
+                    ? OUTAGE_END_INCREASE_COUNT + 1
+                    : Math.max(0, outageScore - 1);
             setReference(sentCount, receivedCount);
             long leastDeficit = previousSentCount - receivedCount;
             if (increaseCount >= MIN_INCREASE_COUNT && leastDeficit - MIN_LOST_PACKET_COUNT >= initialDeficitBound) {
@@ -111,12 +125,21 @@ final class LinkLossDetector {
     void discardSamples() {
         hasSample = false;
         increaseCount = 0;
+        outageScore = 0;
     }
 
     /** The verdict outlasts the hold-down while the deficit grows, since a new proof of slight loss takes longer. */
     void expireHoldDown(long nowNs) {
         isLossy &= nowNs - provenAtNs < holdDownNs
                 || (increaseCount >= MIN_INCREASE_COUNT && steadySampleCount < MAX_STEADY_SAMPLE_COUNT);
+        isLossy &= !hasFirstOutageEnded();
+    }
+
+    private boolean hasFirstOutageEnded() {
+        return holdDownNs == INITIAL_HOLD_DOWN_NS
+                && outageScore > 0
+                && steadySampleCount >= RECOVERY_SAMPLE_COUNT
+                && previousSentCount - referenceSentCount >= RECOVERY_PACKET_COUNT;
     }
 
     boolean hasJustIncreased() {

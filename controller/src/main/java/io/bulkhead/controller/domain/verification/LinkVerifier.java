@@ -75,6 +75,7 @@ public final class LinkVerifier {
     private long nextRetryNs;
     private long heartbeatCount;
     private long nextHeartbeatNs;
+    private boolean isRepeatDue;
     private long allowedPostponementNs = MAX_POSTPONEMENT_NS;
 
     public LinkVerifier(DomainContext context, ForwardingVerifier forwardingVerifier) {
@@ -236,6 +237,10 @@ public final class LinkVerifier {
             heartbeats.startRound(heartbeatCount);
             reviewFaults();
             findingLog.writeChanges();
+            isRepeatDue = true;
+        } else if (isRepeatDue && nextHeartbeatNs - nowNs <= HEARTBEAT_INTERVAL_NS / 2) {
+            isRepeatDue = false;
+            heartbeats.repeatTokens();
         }
         if (!handshakesByNonce.isEmpty() && nowNs - nextRetryNs >= 0) {
             nextRetryNs = nowNs + HANDSHAKE_RETRY_INTERVAL_NS;

@@ -139,6 +139,13 @@ final class PortCondition {
         readRound = round;
     }
 
+    /** The log's counts and verdicts are older than an unknown time, in which outages may have explained any drop. */
+    void discardDrops() {
+        explainDrops();
+        inbound.dropRound = NEVER;
+        outbound.dropRound = NEVER;
+    }
+
     /** Admission keeps a link within its capacity, except briefly during a move. Nothing limits an access port. */
     boolean mayLimitFlows() {
         return speedKbps > 0 && (kind == Kind.ACCESS || speedKbps < lineRateKbps);

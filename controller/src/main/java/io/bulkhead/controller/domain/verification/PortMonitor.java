@@ -110,6 +110,13 @@ public final class PortMonitor {
         getPort(switchNumber, switchPort).recordState(isUp, isOutage, speedKbps);
     }
 
+    /** For a switch that is ahead of the log. It must precede the switch's first reading. */
+    public void discardDrops(int switchNumber) {
+        portsByKey.values().stream()
+                .filter(port -> port.switchNumber == switchNumber)
+                .forEach(PortCondition::discardDrops);
+    }
+
     /** Reads the counters of the switches whose turn it is, and of those that have never been read. */
     void startRound(long round) {
         portsByKey.values().forEach(port -> port.startRound(round));

@@ -11,6 +11,7 @@ import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.ReadExport;
 import io.bulkhead.protocol.TokenSet;
 import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.StoreContents;
@@ -53,6 +54,7 @@ public final class AccessServices {
     private final ReplyCache replies;
     private final AuditLog auditLog;
     private final AlarmLog alarms;
+    private final GatewayReports gatewayReports;
     private final FlowHistories histories;
     private final long firstClearTimeNs;
     private final long restoreTerm;
@@ -79,6 +81,7 @@ public final class AccessServices {
         replies = new ReplyCache(contents, writer, auditLogBytes / AUDIT_BYTES_PER_REPLY_BYTE, environment::getTimeNs);
         auditLog = new AuditLog(contents, writer, auditLogBytes);
         alarms = new AlarmLog(contents, writer);
+        gatewayReports = new GatewayReports(alarms.listFlowConditions());
         histories = new FlowHistories(contents, writer);
         nextAlarmTimeNs = environment.getTimeNs() + ALARM_INTERVAL_NS;
         firstClearTimeNs = environment.getTimeNs() + (alarms.hasActiveAlarms() ? ALARM_CLEAR_DELAY_NS : 0);
@@ -152,9 +155,13 @@ public final class AccessServices {
         return reply;
     }
 
-    /** Returns the conditions of this class's own tables that should have an alarm. */
+    /** Returns the conditions of this class's own tables, and of the gateways' reports, that should have an alarm. */
     public List<Alarm> listConditions() {
-        return Stream.concat(replies.listConditions().stream(), auditLog.listConditions().stream())
+        return Stream.of(
+                        replies.listConditions(),
+                        auditLog.listConditions(),
+                        gatewayReports.listConditions(alarms::hasActiveAlarm))
+                .flatMap(List::stream)
                 .toList();
     }
 
@@ -208,6 +215,17 @@ public final class AccessServices {
             case ARCHIVE_AUDIT -> reply.setOutcome(auditLog.markArchived(request.getArchiveAudit()));
             case READ_AUDIT ->
                 reply.setAuditPage(auditLog.readPage(request.getReadAudit().getBeforeSequence()));
+            case READ_EXPORT -> {
+                ReadExport read = request.getReadExport();
+                reply.setExportPage(
+                        read.getLog() == ReadExport.Log.AUDIT
+                                ? auditLog.readExport(read.getAfterSequence())
+                                : alarms.readExport(read.getAfterSequence()));
+            }
+            case REPORT_CONDITIONS -> {
+                gatewayReports.applyReport(request.getReportConditions());
+                return routingHandler.apply(request);
+            }
             case GET_ALARMS -> {
                 updateAlarms();
                 reply.setAlarmList(alarms.getAlarms());

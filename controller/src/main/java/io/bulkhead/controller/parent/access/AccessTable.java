@@ -1,7 +1,6 @@
 package io.bulkhead.controller.parent.access;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -26,7 +25,9 @@ enum AccessTable {
     /** The GatewayRegistry, under key 0. */
     GATEWAYS(24),
     /** The sequence up to which an operator has archived the audit log, under key 0. */
-    ARCHIVED_SEQUENCE(25);
+    ARCHIVED_SEQUENCE(25),
+    /** AlarmEvents, by their sequence. */
+    ALARM_EVENTS(26);
 
     /** An estimate of the memory that an entry takes beside its value, for size limits. */
     static final int ENTRY_OVERHEAD_BYTES = 64;
@@ -45,9 +46,9 @@ enum AccessTable {
         return new Write(number, key, value);
     }
 
-    /** A replica retains the value of each write, and a message of unknown fields is far smaller than the decoded one. */
+    /** A replica retains the value of each write, and the bytes are far smaller than the decoded message. */
     Write createEncodedWrite(long key, ByteString value) {
-        return createWrite(key, parseValue(Empty.parser(), value));
+        return createWrite(key, new EncodedMessage(value));
     }
 
     /** Returns the value under key 0, or the default instance. */

@@ -1,8 +1,10 @@
 package io.bulkhead.controller.parent.access;
 
 import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.AlarmEvent;
 import io.bulkhead.protocol.AlarmList;
 import io.bulkhead.protocol.AlarmRecord;
+import io.bulkhead.protocol.ExportPage;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
@@ -21,9 +23,16 @@ import java.util.function.Consumer;
 final class AlarmLog {
     static final int MAX_CLEARED_COUNT = 1_000;
 
+    /** About 10,000 events, which an export that was interrupted can still read. */
+    private static final long MAX_EVENT_BYTES = 2 << 20;
+
+    /** Further flows replace an unacknowledged alarm no sooner, so that a storm raises few. */
+    private static final long FLOW_ALARM_INTERVAL_MS = 30_000;
+
     private record Condition(String kind, String subject) {}
 
     private final Consumer<Write> writer;
+    private final RecordLog events;
     private final NavigableMap<Long, AlarmRecord> alarmsById = new TreeMap<>();
     private final Map<Condition, AlarmRecord> activeAlarms = new LinkedHashMap<>();
     /** The onset that this generation last saw for each active condition. */
@@ -33,6 +42,7 @@ final class AlarmLog {
 
     AlarmLog(StoreContents contents, Consumer<Write> writer) {
         this.writer = writer;
+        events = new RecordLog(AccessTable.ALARM_EVENTS, MAX_EVENT_BYTES, contents, writer);
         AccessTable.ALARMS.getEntries(contents).values().stream()
                 .map(bytes -> AccessTable.ALARMS.parseValue(AlarmRecord.parser(), bytes))
                 .sorted(Comparator.comparingLong(AlarmRecord::getId))
@@ -40,8 +50,8 @@ final class AlarmLog {
     }
 
     /**
-     * Raises an alarm for each of {@code conditions} that has none. A condition that has spread to other elements, or that
-     * ended and returned between two calls, gets a new alarm: an acknowledgement covers only what the operator saw.
+     * Raises an alarm for each of {@code conditions} that has none. A condition that has spread to other elements, that has
+     * outlasted its drain, or that ended and returned between two calls, gets a new alarm: an acknowledgement covers only what the operator saw.
      */
     void raiseAlarms(List<Alarm> conditions, long timeMs) {
         for (Alarm condition : conditions) {
@@ -50,36 +60,49 @@ final class AlarmLog {
             Long previousOnsetMs = onsetTimesMs.put(key, condition.getRaisedAtMs());
             if (active != null) {
                 boolean hasReturned = previousOnsetMs != null && previousOnsetMs != condition.getRaisedAtMs();
-                if (!hasReturned && !hasSpread(active, condition)) {
+                boolean isUndrained = active.getDrained() && !condition.getDrained();
+                if (!hasReturned && !isUndrained && !hasSpread(active, condition, timeMs)) {
                     updateAlarm(active, condition);
                     continue;
                 }
-                clearAlarm(active, timeMs);
+                clearAlarm(active, AlarmEvent.Type.REPLACED, timeMs);
             }
-            storeAlarm(AlarmRecord.newBuilder()
+            boolean hasOnsetTime = active == null && condition.getRaisedAtMs() != 0;
+            AlarmRecord.Builder alarm = AlarmRecord.newBuilder()
                     .setId(Math.max(minId, alarmsById.isEmpty() ? 1 : alarmsById.lastKey() + 1))
                     .setKind(condition.getKind())
                     .setSubject(condition.getSubject())
                     .setDetail(condition.getDetail())
                     .setElementCount(condition.getElementCount())
                     .addAllElementKeys(condition.getElementKeysList())
-                    .setRaisedAtMs(active == null ? condition.getRaisedAtMs() : timeMs)
-                    .build());
+                    .setDrained(condition.getDrained())
+                    .setRaisedAtMs(hasOnsetTime ? condition.getRaisedAtMs() : timeMs);
+            if (condition.hasOnsetSequence()) {
+                alarm.setOnsetSequence(condition.getOnsetSequence());
+            }
+            recordEvent(AlarmEvent.Type.RAISED, alarm.build(), timeMs);
         }
     }
 
-    /** A record of release 0.3.0 has no keys. */
-    private static boolean hasSpread(AlarmRecord active, Alarm condition) {
+    private static boolean hasSpread(AlarmRecord active, Alarm condition, long timeMs) {
+        if (condition.hasOnsetSequence()) {
+            return condition.getOnsetSequence() > active.getOnsetSequence()
+                    && (active.getAcknowledgedAtMs() != 0 || timeMs - active.getRaisedAtMs() >= FLOW_ALARM_INTERVAL_MS);
+        }
+        // A record of release 0.3.0 has no keys.
         return condition.getElementCount() > Math.max(1, active.getElementCount())
                 || (active.getElementKeysCount() > 0
                         && !active.getElementKeysList().containsAll(condition.getElementKeysList()));
     }
 
-    private void clearAlarm(AlarmRecord alarm, long timeMs) {
-        storeAlarm(alarm.toBuilder()
-                .setClearedAtMs(Math.max(1, timeMs))
-                .clearElementKeys()
-                .build());
+    private void clearAlarm(AlarmRecord alarm, AlarmEvent.Type type, long timeMs) {
+        recordEvent(
+                type,
+                alarm.toBuilder()
+                        .setClearedAtMs(Math.max(1, timeMs))
+                        .clearElementKeys()
+                        .build(),
+                timeMs);
     }
 
     /** Clears each alarm that is not among {@code conditions}. */
@@ -90,7 +113,7 @@ final class AlarmLog {
             if (!present.contains(getCondition(alarm))) {
                 activeAlarms.remove(getCondition(alarm));
                 onsetTimesMs.remove(getCondition(alarm));
-                clearAlarm(alarm, timeMs);
+                clearAlarm(alarm, AlarmEvent.Type.CLEARED, timeMs);
             }
         }
         int excessCount = alarmsById.size() - activeAlarms.size() - MAX_CLEARED_COUNT;
@@ -116,10 +139,13 @@ final class AlarmLog {
                     .build();
         }
         if (alarm.getAcknowledgedBy().isEmpty()) {
-            storeAlarm(alarm.toBuilder()
-                    .setAcknowledgedBy(actor)
-                    .setAcknowledgedAtMs(timeMs)
-                    .build());
+            recordEvent(
+                    AlarmEvent.Type.ACKNOWLEDGED,
+                    alarm.toBuilder()
+                            .setAcknowledgedBy(actor)
+                            .setAcknowledgedAtMs(timeMs)
+                            .build(),
+                    timeMs);
         }
         return Outcome.getDefaultInstance();
     }
@@ -131,6 +157,28 @@ final class AlarmLog {
 
     boolean hasActiveAlarms() {
         return !activeAlarms.isEmpty();
+    }
+
+    boolean hasActiveAlarm(Alarm condition) {
+        return activeAlarms.containsKey(new Condition(condition.getKind(), condition.getSubject()));
+    }
+
+    /** Returns conditions that keep the active alarms about flows as they are. */
+    List<Alarm> listFlowConditions() {
+        return activeAlarms.values().stream()
+                .filter(AlarmRecord::hasOnsetSequence)
+                .map(alarm -> Alarm.newBuilder()
+                        .setKind(alarm.getKind())
+                        .setSubject(alarm.getSubject())
+                        .setDetail(alarm.getDetail())
+                        .setElementCount(alarm.getElementCount())
+                        .setOnsetSequence(0)
+                        .build())
+                .toList();
+    }
+
+    ExportPage readExport(long afterSequence) {
+        return RecordLog.readForwards(List.of(events), afterSequence);
     }
 
     /** Returns the alarms, newest first. */
@@ -145,15 +193,28 @@ final class AlarmLog {
         AlarmRecord updated = active.toBuilder()
                 .setDetail(condition.getDetail())
                 .setElementCount(condition.getElementCount())
+                .setDrained(condition.getDrained())
                 .clearElementKeys()
                 .addAllElementKeys(condition.getElementKeysList())
                 .build();
         if (updated.getElementCount() == active.getElementCount()
+                && updated.getDrained() == active.getDrained()
                 && updated.getElementKeysList().equals(active.getElementKeysList())) {
             indexAlarm(updated);
         } else {
             storeAlarm(updated);
         }
+    }
+
+    private void recordEvent(AlarmEvent.Type type, AlarmRecord alarm, long timeMs) {
+        storeAlarm(alarm);
+        events.appendRecord(
+                events.getLastSequence() + 1,
+                AlarmEvent.newBuilder()
+                        .setType(type)
+                        .setTimeMs(timeMs)
+                        .setAlarm(alarm.toBuilder().clearElementKeys())
+                        .build());
     }
 
     private void storeAlarm(AlarmRecord alarm) {

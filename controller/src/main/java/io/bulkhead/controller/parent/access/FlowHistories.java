@@ -3,16 +3,22 @@ package io.bulkhead.controller.parent.access;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.protocol.FlowHistory;
 import io.bulkhead.protocol.FlowHistoryChanges;
 import io.bulkhead.protocol.FlowHistoryChanges.Change;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +101,7 @@ final class FlowHistories {
     private void mergeChange(Change change) {
         long key = change.getKey();
         if (change.hasEntry()) {
-            ByteString history = applyChange(loadHistory(key), change).toByteString();
+            ByteString history = appendEntry(histories.getOrDefault(key, ByteString.EMPTY), change.getEntry());
             histories.put(key, history);
             writer.accept(AccessTable.HISTORIES.createEncodedWrite(key, history));
         } else {
@@ -106,31 +112,43 @@ final class FlowHistories {
 
     FlowHistory getHistory(String flowId) {
         long key = computeKey(flowId);
-        FlowHistory history = loadHistory(key);
+        ByteString history = histories.getOrDefault(key, ByteString.EMPTY);
         for (Change change : Iterables.concat(
                 Iterables.concat(Iterables.transform(queue.values(), FlowHistoryChanges::getChangesList)),
                 newChanges)) {
             if (change.getKey() == key) {
-                history = applyChange(history, change);
+                history = change.hasEntry() ? appendEntry(history, change.getEntry()) : ByteString.EMPTY;
             }
         }
-        return history;
-    }
-
-    private FlowHistory loadHistory(long key) {
-        return AccessTable.HISTORIES.parseValue(FlowHistory.parser(), histories.getOrDefault(key, ByteString.EMPTY));
-    }
-
-    private static FlowHistory applyChange(FlowHistory history, Change change) {
-        if (!change.hasEntry()) {
-            return FlowHistory.getDefaultInstance();
+        List<FlowHistory.Entry> entries = new ArrayList<>();
+        for (FlowHistory.Entry later :
+                AccessTable.HISTORIES.parseValue(FlowHistory.parser(), history).getEntriesList()) {
+            entries.replaceAll(entry -> addLatencies(entry, later));
+            entries.add(later);
         }
-        List<FlowHistory.Entry> entries =
-                Lists.transform(history.getEntriesList(), entry -> addLatencies(entry, change.getEntry()));
-        return FlowHistory.newBuilder()
-                .addAllEntries(entries.subList(Math.max(0, entries.size() + 1 - MAX_ENTRY_COUNT), entries.size()))
-                .addEntries(change.getEntry())
-                .build();
+        return FlowHistory.newBuilder().addAllEntries(entries).build();
+    }
+
+    /** An encoded history is a sequence of encoded entries, so none is decoded. The oldest is dropped from a full one. */
+    private static ByteString appendEntry(ByteString history, FlowHistory.Entry entry) {
+        try {
+            CodedInputStream input = history.newCodedInput();
+            int entryCount = 0;
+            int firstEntrySize = 0;
+            while (!input.isAtEnd()) {
+                input.skipField(input.readTag());
+                firstEntrySize = entryCount++ == 0 ? input.getTotalBytesRead() : firstEntrySize;
+            }
+            ByteString kept = history.substring(entryCount < MAX_ENTRY_COUNT ? 0 : firstEntrySize);
+            byte[] bytes = new byte
+                    [kept.size() + CodedOutputStream.computeMessageSize(FlowHistory.ENTRIES_FIELD_NUMBER, entry)];
+            kept.copyTo(bytes, 0);
+            CodedOutputStream.newInstance(bytes, kept.size(), bytes.length - kept.size())
+                    .writeMessage(FlowHistory.ENTRIES_FIELD_NUMBER, entry);
+            return UnsafeByteOperations.unsafeWrap(bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A path that was adopted after a loss of state has no latency until its inspection, which adds {@code later}. */
@@ -160,10 +178,13 @@ final class FlowHistories {
             entry.setRefusal(flow.getRefusal());
         }
         for (PathRecord path : flow.getPathsList()) {
-            entry.addPaths(FlowHistory.Path.newBuilder()
-                    .setLatencyUs(path.getLatencyUs())
-                    .addAllLinks(path.getRoute().getLinksList()));
-            if (path.getRoute().getLinksCount() == 0) {
+            RouteRecord route = path.getRoute();
+            FlowHistory.Path.Builder entryPath = FlowHistory.Path.newBuilder().setLatencyUs(path.getLatencyUs());
+            for (int index = 0; index < route.getLinksCount(); index++) {
+                entryPath.addLinks(route.getLinks(index));
+            }
+            entry.addPaths(entryPath);
+            if (route.getLinksCount() == 0) {
                 entry.setSourceDomain(sourceDomain);
             }
         }

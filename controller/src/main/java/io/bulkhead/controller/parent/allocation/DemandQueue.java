@@ -1,10 +1,13 @@
 package io.bulkhead.controller.parent.allocation;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.bulkhead.routing.Ranks;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +26,15 @@ final class DemandQueue<T extends Demand> {
     /** Those of {@link #nonEmptyQueues} whose demands have started. */
     private final BitSet startedQueues = new BitSet();
 
+    private int size;
+
+    /** Includes demands that will be skipped. */
+    int getSize() {
+        return size;
+    }
+
     void add(T demand) {
+        size++;
         int index = demand.rank * QUEUES_PER_RANK;
         if (demand.negotiation != null) {
             startedQueues.set(index);
@@ -47,6 +58,7 @@ final class DemandQueue<T extends Demand> {
                     return demand;
                 }
                 queue.remove();
+                size--;
             }
             nonEmptyQueues.clear(index);
             startedQueues.clear(index);
@@ -54,8 +66,15 @@ final class DemandQueue<T extends Demand> {
         return null;
     }
 
+    /** Returns about the next {@code maxCount} demands, without reading them. */
+    List<T> listFirst(int maxCount, boolean includesUnstarted) {
+        int index = (includesUnstarted ? nonEmptyQueues : startedQueues).nextSetBit(0);
+        return index < 0 ? List.of() : Lists.newArrayList(Iterables.limit(queues.get(index), maxCount));
+    }
+
     /** Removes the result of {@link #peek}. */
     void removeFirst(boolean includesUnstarted) {
+        size--;
         queues.get((includesUnstarted ? nonEmptyQueues : startedQueues).nextSetBit(0))
                 .remove();
     }

@@ -32,6 +32,10 @@ final class HoldLedger {
         return availableKbps;
     }
 
+    boolean isFor(BoundaryLedger other) {
+        return ledger.equals(other);
+    }
+
     int getLinkCount() {
         return heldKbps.length;
     }
@@ -45,7 +49,7 @@ final class HoldLedger {
     boolean tryHold(Demand demand, int[] links) {
         release(demand);
         demand.heldLinks = demand.reverseKey == 0 ? links : Ints.concat(links, FlowRules.reverseLinks(links));
-        if (!hasRoom(demand, demand.holdRank, 0)) {
+        if (!hasRoom(demand, demand.rank, 0)) {
             demand.heldLinks = IntArrays.EMPTY_ARRAY;
             return false;
         }
@@ -65,7 +69,7 @@ final class HoldLedger {
                 byRank = new long[Ranks.COUNT];
                 heldKbps[link] = byRank;
             }
-            for (int rank = demand.holdRank; rank < byRank.length; rank++) {
+            for (int rank = demand.rank; rank < byRank.length; rank++) {
                 byRank[rank] += bandwidthKbps;
             }
         }

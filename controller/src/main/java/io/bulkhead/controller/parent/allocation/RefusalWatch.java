@@ -1,10 +1,9 @@
 package io.bulkhead.controller.parent.allocation;
 
-import com.google.common.primitives.Longs;
+import io.bulkhead.allocation.CapacityDeficit;
 import io.bulkhead.allocation.Cut;
 import io.bulkhead.allocation.Negotiation;
 import io.bulkhead.allocation.PremisePool;
-import io.bulkhead.allocation.Shortage;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.allocation.Demand.State;
 import io.bulkhead.controller.parent.child.NetworkChanges;
@@ -47,19 +46,28 @@ public final class RefusalWatch<T extends Demand> {
      * Why a refused demand may fit.
      *
      * @param shortage what is still true of the refusal
-     * @param isCapacity capacity has become free, in the same topology
+     * @param isCapacity the retry competes for the last capacity, so it {@linkplain Allocator#deferHolds defers its holds}
      */
-    public record Relief(Shortage shortage, boolean isCapacity, boolean wasFinal) {
-        public static final Relief NONE = new Relief(Shortage.NONE, false, false);
+    public record Relief(CapacityDeficit shortage, boolean isCapacity, boolean wasFinal) {
+        public static final Relief NONE = new Relief(CapacityDeficit.NONE, false, false);
     }
 
-    // Between these, scans are two lags of the children apart. So each sees the results of the last, and a backlog
-    // slows them.
     private static final long MIN_SCAN_INTERVAL_NS = 50 * Timing.MS;
-    private static final long MAX_SCAN_INTERVAL_NS = 400 * Timing.MS;
 
-    /** With two lags of the children: the time from the release of a hold until a scan has seen its effect. */
+    /** Keeps the scans at a few percent of the controller's time. */
+    private static final long SCAN_INTERVAL_PER_ENTRY_NS = 8_000;
+
+    /** With two rounds of the refused demand: the time from the release of a hold until a scan has seen its effect. */
     private static final long REPORT_DELAY_NS = 100 * Timing.MS;
+
+    /**
+     * The retries of flows that have a path only fill the allocator up to this many demands. More would meet each other's
+     * holds, and lengthen every step and round of the repairs.
+     */
+    private static final int MAX_ACTIVE_DEMAND_COUNT = 1_024;
+
+    /** In each scan, so that no liar stops the retries by keeping the allocator busy. */
+    private static final int MIN_RETRY_COUNT = 32;
 
     private static final long MAX_TRUSTED_AGE_NS = 10_000 * Timing.MS;
 
@@ -79,8 +87,9 @@ public final class RefusalWatch<T extends Demand> {
         private final int bandwidthKbps;
         private final long refusedNs;
         private final long expiryNs;
+        private final long reportDelayNs;
         private int rank;
-        private Shortage shortage = Shortage.NONE;
+        private CapacityDeficit shortage = CapacityDeficit.NONE;
         private Cut cut = Cut.NONE;
 
         /** The {@link NetworkChanges#getVersion} before the search that found {@link #shortage}. */
@@ -101,6 +110,7 @@ public final class RefusalWatch<T extends Demand> {
             this.expiryNs = expiryNs;
             bandwidthKbps = demand.bandwidthKbps;
             rank = demand.rank;
+            reportDelayNs = REPORT_DELAY_NS + 2 * demand.lastRoundNs;
         }
 
         void onRechecked(Step step, long nowNs) {
@@ -167,23 +177,23 @@ public final class RefusalWatch<T extends Demand> {
                         && listener.lacksPaths(demand)
                         && allocator.unresolved.hadCompetitor(demand);
         entries.add(entry);
+        demand.wasRefused = true;
         demand.refusal = entry;
         demand.isAwaitingChild = listener.isAwaitingChild(demand, entry.refusal, nowNs);
         suspendDemand(entry, refused.shortage(), nowNs);
     }
 
-    private void suspendDemand(Entry<T> entry, Shortage shortage, long nowNs) {
+    private void suspendDemand(Entry<T> entry, CapacityDeficit shortage, long nowNs) {
         T demand = entry.demand;
         entry.shortage = shortage;
         entry.cut = shortage.cut;
         demand.negotiation = null;
-        demand.step = null;
         allocator.setState(demand, State.REFUSED);
         // This subscribes to the conditions.
         entry.cut.findLapses(conditions, parent.ledger().getResidualsKbps(), null);
         // The requests of a flow that has its paths exclude the impaired links.
         if (listener.lacksPaths(demand)) {
-            pool.addPremises(shortage, Math.min(demand.holdRank, Ranks.FIRST_BACKGROUND));
+            pool.addPremises(shortage, Math.min(demand.rank, Ranks.FIRST_BACKGROUND));
         }
         finalizeIfSettled(entry, true, nowNs);
     }
@@ -206,12 +216,13 @@ public final class RefusalWatch<T extends Demand> {
             return;
         }
         scannedPolicyVersion = changes.getPolicyVersion();
-        long lagsNs = 2 * parent.deadlines().getMedianLagNs();
-        nextScanNs = nowNs + Longs.constrainToRange(lagsNs, MIN_SCAN_INTERVAL_NS, MAX_SCAN_INTERVAL_NS);
         entries.removeIf(Entry::hasEnded);
-        pool.publishPremises(conditions, nowNs);
-        long settledNs = nowNs - REPORT_DELAY_NS - lagsNs;
-        int activeRank = allocator.unresolved.findActiveRank(settledNs);
+        nextScanNs = nowNs + Math.max(MIN_SCAN_INTERVAL_NS, entries.size() * SCAN_INTERVAL_PER_ENTRY_NS);
+        if (pool.hasPremises()) {
+            allocator.awaitSearches();
+            pool.publishPremises(conditions, nowNs);
+        }
+        long[] lastActiveNs = allocator.unresolved.listLastActiveTimesNs(nowNs);
         Arrays.fill(availableKbps, null);
         List<Entry<T>> lapsed = new ArrayList<>();
         for (Entry<T> entry : entries) {
@@ -224,10 +235,9 @@ public final class RefusalWatch<T extends Demand> {
             } else {
                 entry.lapsedNs = NOT_LAPSED;
                 // Requests never stop arriving, so only a repair waits for all that are as urgent.
-                finalizeIfSettled(
-                        entry,
-                        entry.refusedNs >= settledNs || (entry.rank < Ranks.REPAIR_COUNT && activeRank <= entry.rank),
-                        nowNs);
+                long changedNs = Math.max(
+                        entry.refusedNs, entry.rank < Ranks.REPAIR_COUNT ? lastActiveNs[entry.rank] : Long.MIN_VALUE);
+                finalizeIfSettled(entry, changedNs >= nowNs - entry.reportDelayNs, nowNs);
             }
         }
         startRechecks(lapsed, nowNs);
@@ -261,11 +271,24 @@ public final class RefusalWatch<T extends Demand> {
     private void startRechecks(List<Entry<T>> lapsed, long nowNs) {
         lapsed.sort(RETRY_ORDER);
         limits.beginScan(nowNs);
+        int remainingCount = Math.max(MIN_RETRY_COUNT, MAX_ACTIVE_DEMAND_COUNT - allocator.countActiveDemands());
         for (Entry<T> entry : lapsed) {
-            if (limits.isExhausted() || !tryStartRetry(entry, nowNs)) {
+            boolean isLimited = isLimited(entry, nowNs);
+            if (limits.isExhausted() || (isLimited && remainingCount == 0) || !tryStartRetry(entry, nowNs)) {
                 finalizeIfSettled(entry, true, nowNs);
+            } else if (isLimited) {
+                remainingCount--;
             }
         }
+    }
+
+    /** A refusal that has expired, has met no shortage, or may have got its domain back is likely to be false. It waits a deadline at most. */
+    private boolean isLimited(Entry<T> entry, long nowNs) {
+        boolean mayHaveDomain = entry.refusal.getReason() == RefusalReason.DOMAIN_UNAVAILABLE
+                && changes.getTopologyVersion() > entry.seenVersion;
+        boolean isOverdue = (nowNs >= entry.expiryNs || entry.shortage.isEmpty() || mayHaveDomain)
+                && nowNs - entry.lapsedNs >= parent.getSettings().deadlineNs();
+        return !Ranks.lacksPath(entry.rank) && !isOverdue;
     }
 
     private boolean tryStartRetry(Entry<T> entry, long nowNs) {
@@ -275,7 +298,7 @@ public final class RefusalWatch<T extends Demand> {
             // A child that has lied may never report the end of its conditions.
             boolean isTrusted = !isNewPolicy && nowNs - entry.refusedNs < MAX_TRUSTED_AGE_NS;
             entry.hasCapacityCause = false;
-            relieveDemand(entry, isTrusted ? entry.shortage.retainPremises(conditions, false) : Shortage.NONE);
+            relieveDemand(entry, isTrusted ? entry.shortage.retainPremises(conditions, false) : CapacityDeficit.NONE);
             return true;
         }
         int element = changes.findChangedElement(entry.seenVersion, limits::hasShare);
@@ -312,10 +335,16 @@ public final class RefusalWatch<T extends Demand> {
         }
     }
 
-    private void relieveDemand(Entry<T> entry, Shortage shortage) {
+    private void relieveDemand(Entry<T> entry, CapacityDeficit shortage) {
         entry.demand.refusal = null;
         entry.demand.negotiation = null;
         allocator.parkDemand(entry.demand);
-        listener.onRelieved(entry.demand, new Relief(shortage, entry.hasCapacityCause, entry.isFinal));
+        // In a large shortage, few changes of the topology help, and few expired refusals were false.
+        boolean isInLargeShortage = entries.size() > MAX_ACTIVE_DEMAND_COUNT
+                && entry.isFinal
+                && !Ranks.lacksPath(entry.rank)
+                && !entry.shortage.isEmpty();
+        listener.onRelieved(
+                entry.demand, new Relief(shortage, entry.hasCapacityCause || isInLargeShortage, entry.isFinal));
     }
 }

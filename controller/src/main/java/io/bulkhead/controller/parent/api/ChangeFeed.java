@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** The durable changes of flows in sequence order, compacted to each flow's latest, and the gateways that follow it. */
 public final class ChangeFeed {
@@ -34,12 +35,15 @@ public final class ChangeFeed {
 
     private final Map<Connection<LeaderMessage>, Cursor> cursors = new LinkedHashMap<>();
     private final SequenceGaps gaps;
+    private final BiConsumer<Runnable, Runnable> worker;
     private List<FlowRecord> records = new ArrayList<>();
     private long sequence;
     private long purgedSequence;
     private int compactionSize = MIN_COMPACTION_SIZE;
 
-    public ChangeFeed(long sequence, SequenceGaps gaps) {
+    /** @param worker runs a task on another thread, and then its callback on this one */
+    public ChangeFeed(long sequence, SequenceGaps gaps, BiConsumer<Runnable, Runnable> worker) {
+        this.worker = worker;
         this.sequence = sequence;
         this.gaps = gaps;
     }
@@ -84,7 +88,7 @@ public final class ChangeFeed {
             hasMore |= isBehind(cursor) && connection.isWritable();
         }
         if (records.size() >= compactionSize) {
-            compact();
+            startCompaction();
         }
         return hasMore;
     }
@@ -98,7 +102,7 @@ public final class ChangeFeed {
         boolean isReset = cursor.needsReset || Math.max(cursor.sequence, cursor.resetSequence) < purgedSequence;
         if (isReset) {
             // An earlier record of a deleted flow would stay in the mirror if its tombstone is dropped during the copy.
-            compact();
+            setCompactedRecords(compactRecords(records, purgedSequence), records.size());
             cursor.resetSequence = sequence;
         }
         int fromIndex = isReset ? 0 : findIndexAfter(cursor.sequence);
@@ -126,7 +130,28 @@ public final class ChangeFeed {
         return index >= 0 ? index : -index - 1;
     }
 
-    private void compact() {
+    /** A compaction reads the ID of each record, which would stall the controller for hundreds of milliseconds. */
+    private void startCompaction() {
+        compactionSize = Integer.MAX_VALUE;
+        List<FlowRecord> original = records;
+        List<FlowRecord> copy = new ArrayList<>(records);
+        long copiedPurgedSequence = purgedSequence;
+        List<FlowRecord> latest = new ArrayList<>();
+        worker.accept(() -> latest.addAll(compactRecords(copy, copiedPurgedSequence)), () -> {
+            if (records == original) {
+                setCompactedRecords(latest, copy.size());
+            }
+        });
+    }
+
+    /** Replaces the first {@code replacedCount} records by {@code latest}. */
+    private void setCompactedRecords(List<FlowRecord> latest, int replacedCount) {
+        compactionSize = MIN_COMPACTION_SIZE + 3 * latest.size();
+        latest.addAll(records.subList(replacedCount, records.size()));
+        records = latest;
+    }
+
+    private static List<FlowRecord> compactRecords(List<FlowRecord> records, long purgedSequence) {
         Set<String> seenIds = new HashSet<>(records.size());
         List<FlowRecord> latest = new ArrayList<>();
         for (int index = records.size() - 1; index >= 0; index--) {
@@ -137,7 +162,6 @@ public final class ChangeFeed {
             }
         }
         Collections.reverse(latest);
-        records = latest;
-        compactionSize = MIN_COMPACTION_SIZE + 3 * latest.size();
+        return latest;
     }
 }

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 /** Serves the gateways. Every reply waits for a commit, so it is neither lost in a failover nor from a deposed leader. */
 public final class GatewaySessions implements PeerHandler<GatewayMessage, LeaderMessage> {
     private final long term;
+    private final Environment environment;
     private final BoundaryTopology topology;
     private final LogBatch batch;
     private final ChangeFeed feed;
@@ -48,6 +49,7 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
             Operations operations,
             Supplier<Overview> overviews,
             Consumer<SetQuarantine> quarantines) {
+        this.environment = environment;
         this.topology = topology;
         this.batch = batch;
         this.feed = feed;
@@ -114,8 +116,10 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
         LeaderMessage.Builder reply = LeaderMessage.newBuilder();
         switch (message.getBodyCase()) {
             case SUBMIT -> reply.setSubmitReply(requests.handleSubmit(message.getSubmit()));
-            case GET_SEQUENCE ->
-                reply.setSequenceReply(SequenceReply.newBuilder().setSequence(feed.getSequence()));
+            case GET_SEQUENCE, REPORT_CONDITIONS ->
+                reply.setSequenceReply(SequenceReply.newBuilder()
+                        .setSequence(feed.getSequence())
+                        .setTimeMs(environment.getWallTimeMs()));
             case COMMAND -> {
                 Outcome outcome = operations.executeCommand(message.getCommand());
                 if (message.getCommand().hasReoptimize() && outcome.getCode() == Outcome.Code.ACCEPTED) {

@@ -19,15 +19,18 @@ import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.Evidence;
 import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.Overview;
+import io.bulkhead.protocol.OverviewOrBuilder;
 import io.bulkhead.protocol.PortFault;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -116,8 +119,30 @@ public final class OverviewBuilder {
                         alarm.getElementCount(),
                         List.of()));
         addLinkFaultAlarms(alarms);
+        markDrainedAlarms(alarms, overview);
         alarmsByKey = alarms;
         return overview.addAllAlarms(alarms.values());
+    }
+
+    /** Marks the alarms about a drained child or anything in it, and about a link that is drained or ends in one. */
+    private void markDrainedAlarms(Map<String, Alarm> alarms, OverviewOrBuilder overview) {
+        BitSet drainedDomains = network.addDrainedDomains(new BitSet());
+        Set<String> domainIds = new HashSet<>();
+        drainedDomains.stream().forEach(number -> domainIds.add(children.getChild(number).id));
+        Set<String> linkIds = new HashSet<>();
+        for (LinkStatus status : overview.getLinksList()) {
+            BoundaryLink link = topology.getLink(status.getNumber());
+            if (status.getDrained() || drainedDomains.get(link.getDomainA()) || drainedDomains.get(link.getDomainB())) {
+                linkIds.add(link.getId());
+            }
+        }
+        alarms.replaceAll((key, alarm) -> {
+            int slashIndex = alarm.getSubject().indexOf('/');
+            boolean isDrained = slashIndex >= 0
+                    ? domainIds.contains(alarm.getSubject().substring(0, slashIndex))
+                    : (alarm.getKind().startsWith("link_") ? linkIds : domainIds).contains(alarm.getSubject());
+            return isDrained ? alarm.toBuilder().setDrained(true).build() : alarm;
+        });
     }
 
     private void addOvercommitmentAlarm(Map<String, Alarm> alarms, BoundaryLink link) {
@@ -264,7 +289,7 @@ public final class OverviewBuilder {
         }
         // The prefix keeps a child from raising an alarm in another domain's name.
         for (ChildAlarm alarm : child.getAlarms()) {
-            addAlarm(
+            Alarm added = addAlarm(
                     alarms,
                     truncate(alarm.getKind()),
                     child.id + "/" + truncate(alarm.getSubject()),
@@ -273,6 +298,11 @@ public final class OverviewBuilder {
                     alarm.getElementKeysList().stream()
                             .limit(AlarmLimits.MAX_ELEMENT_KEY_COUNT)
                             .toList());
+            if (alarm.getDrained()) {
+                alarms.put(
+                        added.getKind() + " " + added.getSubject(),
+                        added.toBuilder().setDrained(true).build());
+            }
         }
     }
 
@@ -284,7 +314,7 @@ public final class OverviewBuilder {
         addAlarm(alarms, kind, subject, detail, 1, List.of());
     }
 
-    private void addAlarm(
+    private Alarm addAlarm(
             Map<String, Alarm> alarms,
             String kind,
             String subject,
@@ -294,15 +324,15 @@ public final class OverviewBuilder {
         String key = kind + " " + subject;
         Alarm previous = alarmsByKey.get(key);
         long raisedAtMs = previous == null ? environment.getWallTimeMs() : previous.getRaisedAtMs();
-        alarms.put(
-                key,
-                Alarm.newBuilder()
-                        .setKind(kind)
-                        .setSubject(subject)
-                        .setDetail(detail)
-                        .setElementCount(elementCount)
-                        .addAllElementKeys(elementKeys)
-                        .setRaisedAtMs(raisedAtMs)
-                        .build());
+        Alarm alarm = Alarm.newBuilder()
+                .setKind(kind)
+                .setSubject(subject)
+                .setDetail(detail)
+                .setElementCount(elementCount)
+                .addAllElementKeys(elementKeys)
+                .setRaisedAtMs(raisedAtMs)
+                .build();
+        alarms.put(key, alarm);
+        return alarm;
     }
 }

@@ -133,7 +133,7 @@ public final class RequestHandler {
     private boolean changesStoredFlow(FlowChange change) {
         Flow stored =
                 StoredFlows.findLatest(flows, change.hasPut() ? change.getPut().getId() : change.getDelete());
-        return stored != null && !Receivers.toRequest(stored.getSpec()).equals(change.getPut());
+        return stored != null && !Objects.equals(change.getPut(), StoredFlows.findSpec(stored));
     }
 
     private Outcome handleChange(FlowChange change, boolean isDryRun, FlowOverlay overlay, FlowQuota quota) {
@@ -225,7 +225,7 @@ public final class RequestHandler {
     }
 
     private long getRevision(String id, FlowOverlay overlay) {
-        return overlay.hasChange(id) ? UNISSUED_REVISION : getFlow(id).getRevision();
+        return overlay.hasChange(id) ? UNISSUED_REVISION : getFlow(id).getPublishedRevision();
     }
 
     private void checkNames(FlowSpec spec) {

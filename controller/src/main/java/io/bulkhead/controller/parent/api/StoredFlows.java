@@ -10,7 +10,9 @@ import io.bulkhead.model.Receivers;
 import io.bulkhead.model.match.MatchRules;
 import io.bulkhead.model.match.Selector;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,8 @@ record StoredFlows(BoundaryTopology topology, FlowTable flows) implements FlowOv
 
     /** Returns a flow of the latest put or delete of {@code id}. It has been deleted only if all of them have. */
     static @Nullable Flow findLatest(FlowTable flows, String id) {
-        return flows.listByRequestId(id).stream().max(LATEST_LAST).orElse(null);
+        List<Flow> candidates = flows.listByRequestId(id);
+        return candidates.isEmpty() ? null : Collections.max(candidates, LATEST_LAST);
     }
 
     @Override
@@ -46,7 +49,13 @@ record StoredFlows(BoundaryTopology topology, FlowTable flows) implements FlowOv
         return group == null ? 0 : group.getMembers().size();
     }
 
-    private static @Nullable FlowSpec findSpec(@Nullable Flow flow) {
-        return flow == null || flow.isDeleteRequested() ? null : Receivers.toRequest(flow.getSpec());
+    static @Nullable FlowSpec findSpec(@Nullable Flow flow) {
+        if (flow == null || flow.isDeleteRequested()) {
+            return null;
+        }
+        FlowSpec request = Receivers.toRequest(flow.getSpec());
+        return flow.getDescription().isEmpty()
+                ? request
+                : request.toBuilder().setDescription(flow.getDescription()).build();
     }
 }

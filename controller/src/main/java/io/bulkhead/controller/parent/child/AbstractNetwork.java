@@ -81,7 +81,7 @@ public final class AbstractNetwork {
     private final BitSet usableLinks = new BitSet();
     private BitSet drainedLinks = new BitSet();
     private BitSet drainedDomains = new BitSet();
-    private BitSet barredDomains = new BitSet();
+    private BitSet excludedDomains = new BitSet();
     private @Nullable TopologyView view;
     private long viewCount;
     private @Nullable DomainCosts outsideCosts;
@@ -113,11 +113,11 @@ public final class AbstractNetwork {
     }
 
     public TopologyView getView() {
-        if (view == null || !barredDomains.equals(trust.getExcludedDomains())) {
-            barredDomains = trust.getExcludedDomains();
+        if (view == null || !excludedDomains.equals(trust.getExcludedDomains())) {
+            excludedDomains = trust.getExcludedDomains();
             viewCount++;
             outsideView = null;
-            view = createView(new BitSet(), Map.of()).withoutTransit(barredDomains);
+            view = createView(new BitSet(), Map.of()).withoutTransit(excludedDomains);
         }
         return view;
     }
@@ -147,7 +147,17 @@ public final class AbstractNetwork {
         links.andNot(cutLinks);
         @Nullable DomainCosts[] viewCosts = costs.clone();
         costsByDomain.forEach((domain, domainCosts) -> viewCosts[domain] = domainCosts);
-        return new TopologyView(topology, viewCosts, links);
+        BitSet unconfirmedLinks = new BitSet();
+        for (int link = usableLinks.nextClearBit(0);
+                link < topology.getLinkCount();
+                link = usableLinks.nextClearBit(link + 1)) {
+            unconfirmedLinks.set(
+                    link,
+                    getLinkState(link) == LinkStatus.State.UNCONFIRMED
+                            && !drainedLinks.get(link)
+                            && !cutLinks.get(link));
+        }
+        return new TopologyView(topology, viewCosts, links, unconfirmedLinks);
     }
 
     /** The caller must not change the arguments afterwards. */
@@ -180,7 +190,7 @@ public final class AbstractNetwork {
         return usableLinks.get(link) ? LinkStatus.State.UP : LinkStatus.State.UNCONFIRMED;
     }
 
-    /** Bad news takes effect here; good news waits for {@link #applyClaims}. */
+    /** Applies a port-down report immediately. {@link #applyClaims} applies port-up reports. */
     public void onPortStatus(Child child, PortStatus status) throws InvalidClaimException {
         int link = status.getPort();
         int exit = topology.findExit(child.number, link);

@@ -56,6 +56,7 @@ public final class Child {
 
     private @Nullable Session session;
 
+    private Responsiveness responsiveness = Responsiveness.PROMPT;
     private boolean hasHadSession;
     private boolean hasRejectedLog;
     private long sessionLostNs;
@@ -89,8 +90,21 @@ public final class Child {
 
     /** Returns whether the child, or by its word a domain in it, cannot report a cut. */
     public boolean hasUnreachableDomain() {
-        return session == null
+        return isMute()
                 || members.stream().anyMatch(member -> member.getStatus().getState() == TrustState.UNREACHABLE);
+    }
+
+    /** Returns whether the child has no session, or has said nothing in it for a deadline. */
+    public boolean isMute() {
+        return session == null || responsiveness == Responsiveness.SILENT;
+    }
+
+    public Responsiveness getResponsiveness() {
+        return responsiveness;
+    }
+
+    public void setResponsiveness(Responsiveness responsiveness) {
+        this.responsiveness = responsiveness;
     }
 
     /** Returns whether the child is absent, but not yet for longer than an election takes. */

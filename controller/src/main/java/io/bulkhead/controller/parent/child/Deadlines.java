@@ -41,7 +41,7 @@ public final class Deadlines {
     /** Rises at once, and decays. */
     private long medianLagNs;
 
-    /** The same on {@link #runningClock}: a stall is excused once, and lengthens no later deadline. */
+    /** The same on {@link #runningClock}: a stall is exempted once, and lengthens no later deadline. */
     private long runningLagNs;
 
     private long measuredNs;
@@ -58,6 +58,19 @@ public final class Deadlines {
     /** Returns the part of the time since {@code startNs} that counts against a child. Compare it with any timeout. */
     public long getWaitNs(long startNs) {
         return children.clock.getElapsedNs(startNs);
+    }
+
+    /**
+     * As {@link #getWaitNs}, for a child to which a flow has no alternative, such as that of an endpoint. While a domain has yet to reach the commands of
+     * {@code startNs}, only its silence counts: a second attempt would queue behind the same backlog. The limit of a session's lag
+     * bounds that wait. A region is excluded, since it answers for a late domain of its own.
+     */
+    public long getEndpointWaitNs(Child child, long startNs) {
+        Session session = child.getSession();
+        if (session == null || child.isRegion || session.getLastAppliedNs() >= startNs) {
+            return getWaitNs(startNs);
+        }
+        return getWaitNs(Math.max(startNs, session.getHeardNs()));
     }
 
     /** As {@link #getWaitNs}, less the time that most children need for an answer. */
@@ -117,7 +130,7 @@ public final class Deadlines {
                 .mapToLong(getTimeNs)
                 .sorted()
                 .toArray();
-        // A child's own lag excuses it only if it has no siblings, whose flows it could delay.
+        // A child's own lag exempts it only if it has no siblings, whose flows it could delay.
         return timesNs.length < Math.min(2, Math.max(1, children.getAll().size()))
                 ? nowNs
                 : timesNs[timesNs.length / 2];

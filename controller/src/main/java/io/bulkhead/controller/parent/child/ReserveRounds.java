@@ -1,21 +1,20 @@
 package io.bulkhead.controller.parent.child;
 
+import com.google.common.collect.Lists;
 import io.bulkhead.allocation.CutLedger;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.Environment;
-import io.bulkhead.controller.ForkedLists;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.CapacityCut;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.ReplyBatch;
 import io.bulkhead.protocol.Reserve;
-import io.bulkhead.protocol.ReserveBatch;
 import io.bulkhead.protocol.allocation.ReplyReader;
 import io.bulkhead.protocol.allocation.ReserveWriter;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.InvalidClaimException;
 import io.bulkhead.routing.ReportedCuts;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +55,8 @@ public final class ReserveRounds {
     /** The requests of {@link #openBatch}. */
     private final Map<Session, ReserveWriter> writers = new LinkedHashMap<>();
 
-    private long sentRequestCount;
+    private final List<Runnable> packingJoins = new ArrayList<>();
+    private long packedRequestCount;
 
     /** A child answers in order, so the next reply is usually for the same batch. */
     private @Nullable Batch lastAnsweredBatch;
@@ -115,19 +115,34 @@ public final class ReserveRounds {
         return openBatch.rounds().closeRound(listener);
     }
 
+    /** Has other threads pack the step's requests so far. Tasks that were forked after its searches would wait behind them. */
+    public void startPacking() {
+        int taskCount = (int) ((requestCount - packedRequestCount) / MIN_FORKED_REQUEST_COUNT);
+        if (taskCount == 0) {
+            return;
+        }
+        awaitPacking();
+        packedRequestCount = requestCount;
+        List<Runnable> tasks =
+                writers.values().stream().map(ReserveWriter::createPackingTask).toList();
+        for (List<Runnable> partition : Lists.partition(tasks, 1 + tasks.size() / taskCount)) {
+            packingJoins.add(environment.forkTask(() -> partition.forEach(Runnable::run)));
+        }
+    }
+
+    private void awaitPacking() {
+        packingJoins.forEach(Runnable::run);
+        packingJoins.clear();
+    }
+
     /** Ends the step's batch, and adds its Reserves to the children's Commands. */
     public void closeBatch(long nowNs) {
         openBatch = null;
-        int taskCount = 1 + (int) ((requestCount - sentRequestCount) / MIN_FORKED_REQUEST_COUNT);
-        Iterator<ReserveBatch> batches = ForkedLists.mapItems(
-                        environment,
-                        List.copyOf(writers.values()),
-                        1 + writers.size() / taskCount,
-                        ReserveWriter::buildBatch)
-                .iterator();
-        writers.keySet().forEach(session -> session.getOutbox().setReserves(batches.next()));
+        startPacking();
+        awaitPacking();
+        writers.forEach((session, writer) -> session.getOutbox().setReserves(writer.buildBatch()));
         writers.clear();
-        sentRequestCount = requestCount;
+        packedRequestCount = requestCount;
         cuts.closeBatches();
         while (!batchesByFirstId.isEmpty()
                 && nowNs - batchesByFirstId.firstEntry().getValue().createdNs() > MAX_AGE_NS) {

@@ -12,6 +12,9 @@ final class ScaledClock {
     /** At least 50 s. Earlier time counts in full. */
     private static final int MIN_TICK_COUNT = 1_024;
 
+    /** Most times that are looked up lie among these. */
+    private static final int RECENT_TICK_COUNT = 8;
+
     private final LongSupplier realClock;
     private final LongArrayList tickTimesNs = new LongArrayList();
     private final LongArrayList readingsNs = new LongArrayList();
@@ -48,7 +51,9 @@ final class ScaledClock {
     }
 
     private static int findFloorIndex(LongArrayList values, long value) {
-        int found = LongArrays.binarySearch(values.elements(), 0, values.size(), value);
+        int recentIndex = Math.max(0, values.size() - RECENT_TICK_COUNT);
+        int fromIndex = values.getLong(recentIndex) < value ? recentIndex : 0;
+        int found = LongArrays.binarySearch(values.elements(), fromIndex, values.size(), value);
         return found >= 0 ? found : -found - 2;
     }
 

@@ -65,6 +65,8 @@ public final class Session {
     private long sentLogPosition;
     private long lastSentNs;
     private long progressNs;
+    private long lastAppliedNs;
+    private long heardNs;
 
     public Session(Connection<ParentMessage> connection, long childTerm, long welcomedNs, long nowNs) {
         recentSendTimesNs.enqueue(welcomedNs);
@@ -72,6 +74,8 @@ public final class Session {
         this.childTerm = childTerm;
         progressNs = nowNs;
         lastSentNs = nowNs;
+        lastAppliedNs = welcomedNs;
+        heardNs = nowNs;
     }
 
     /** Returns the Commands that the end of this step sends. */
@@ -119,7 +123,7 @@ public final class Session {
         long sequence = Math.min(claimedSequence, sentSequence);
         partialListeners.headMap(sequence, true).clear();
         while (sentSequence - unappliedSendTimesNs.size() < sequence) {
-            unappliedSendTimesNs.dequeueLong();
+            lastAppliedNs = unappliedSendTimesNs.dequeueLong();
             progressNs = nowNs;
         }
         while (!waiters.isEmpty() && waiters.element().sequence() <= sequence) {
@@ -130,6 +134,24 @@ public final class Session {
     /** Returns when the oldest command that the child has not applied was sent, or {@code nowNs}. */
     public long getOldestUnappliedNs(long nowNs) {
         return unappliedSendTimesNs.isEmpty() ? nowNs : unappliedSendTimesNs.firstLong();
+    }
+
+    /** Returns when the latest command was sent that the child has applied. */
+    public long getLastAppliedNs() {
+        return lastAppliedNs;
+    }
+
+    public void recordMessage(long nowNs) {
+        heardNs = nowNs;
+    }
+
+    long getHeardNs() {
+        return heardNs;
+    }
+
+    /** Returns since when the child has owed an acknowledgement and has sent nothing, or {@code nowNs}. */
+    public long getQuietSinceNs(long nowNs) {
+        return Math.max(getOldestUnappliedNs(nowNs), heardNs);
     }
 
     /** Returns when the child last acknowledged a further command. */

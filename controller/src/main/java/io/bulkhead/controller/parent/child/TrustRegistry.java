@@ -158,7 +158,7 @@ public final class TrustRegistry {
         return environment.getWallTimeMs() + (timeNs - environment.getTimeNs()) / Timing.MS;
     }
 
-    /** Returns the domains that get no new transit: the quarantined ones, and the blackholes. */
+    /** Returns the domains that get no new transit: the quarantined ones, the blackholes, and the silent ones. */
     public BitSet getExcludedDomains() {
         return excludedDomains;
     }
@@ -451,6 +451,11 @@ public final class TrustRegistry {
                             && ((state.isSuspect && !state.isBlackhole)
                                     || state.isReportedLastResort
                                     || isSlow(domain, nowNs)));
+        }
+        for (Child child : children.getAll()) {
+            if (child.getResponsiveness() != Responsiveness.PROMPT) {
+                (child.getResponsiveness() == Responsiveness.SILENT ? newExcluded : newLastResorts).set(child.number);
+            }
         }
         if (excludedLeaves.stream().anyMatch(domain -> !newExcluded.get(domain))) {
             changes.onPolicyChanged();

@@ -34,7 +34,7 @@ final class Admission {
     /** The message for each domain that has a change. */
     final Map<Integer, Activate> activates;
 
-    private final long failedWitnesses;
+    private final long failedParticipants;
     private final long[] changesKbps;
 
     private final BoundaryTopology topology;
@@ -51,16 +51,16 @@ final class Admission {
     Admission(
             ParentContext parent,
             Plan plan,
-            long failedWitnesses,
+            long failedParticipants,
             IntSet offeredLabels,
             List<RecentFailures.Failure> earlierFailures,
             Stream<Flow> unplannedFlows,
             @Nullable Admission previous) {
         this.earlierFailures = earlierFailures;
-        this.failedWitnesses = failedWitnesses;
+        this.failedParticipants = failedParticipants;
         topology = parent.topology();
         entries = plan.entries;
-        triggeredSlots = entries.findTriggeredSlots(failedWitnesses);
+        triggeredSlots = entries.findTriggeredSlots(failedParticipants);
         changesKbps = new long[entries.routes.size()];
         residualsKbps = parent.ledger().copyResidualsKbps();
         freedKbps = new long[residualsKbps.length];
@@ -68,7 +68,7 @@ final class Admission {
             residualsKbps[link] =
                     Math.min(residualsKbps[link], previous.residualsKbps[link] - previous.freedKbps[link]);
         }
-        freeBrokenPaths(failedWitnesses, offeredLabels);
+        freeBrokenPaths(failedParticipants, offeredLabels);
         for (RecentFailures.Failure failure : earlierFailures) {
             for (int link : failure.route().links) {
                 freedKbps[link] += failure.rateKbps();
@@ -131,18 +131,18 @@ final class Admission {
     /** Returns the rank of the repair of {@code flow}, or {@link RepairRanks#COUNT} if the failure causes none. */
     private int computeRank(Overlay overlay, Flow flow) {
         long brokenCount = flow.getPaths().stream()
-                .filter(path -> (overlay.findWitnesses(path) & failedWitnesses) != 0)
+                .filter(path -> (overlay.findParticipants(path) & failedParticipants) != 0)
                 .count();
         return brokenCount == 0 || flow.isDeleteRequested() || flow.getSpec().getPinned()
                 ? RepairRanks.COUNT
                 : RepairRanks.computeRank(brokenCount == flow.getPaths().size(), flow.getPriority());
     }
 
-    boolean isFor(Plan plan, long witnesses) {
-        return entries == plan.entries && failedWitnesses == witnesses;
+    boolean isFor(Plan plan, long participants) {
+        return entries == plan.entries && failedParticipants == participants;
     }
 
-    private void freeBrokenPaths(long failedWitnesses, IntSet offeredLabels) {
+    private void freeBrokenPaths(long failedParticipants, IntSet offeredLabels) {
         for (int slot = triggeredSlots.nextSetBit(0); slot >= 0; slot = triggeredSlots.nextSetBit(slot + 1)) {
             for (int index = 0; index < EntryTable.PATH_COUNT; index++) {
                 int route = entries.brokenRoutes.getInt(EntryTable.PATH_COUNT * slot + index);
@@ -156,7 +156,7 @@ final class Admission {
             if (offeredLabels.contains(entries.labels.getInt(route))) {
                 changesKbps[route] = 0;
             } else {
-                shutRoutes.set(route, (entries.routeWitnesses.getLong(route) & failedWitnesses) != 0);
+                shutRoutes.set(route, (entries.routeParticipants.getLong(route) & failedParticipants) != 0);
                 addToLinks(residualsKbps, route, -changesKbps[route]);
                 addToLinks(freedKbps, route, -changesKbps[route]);
             }

@@ -169,7 +169,7 @@ public final class Contingencies {
     }
 
     public void advancePlans(long nowNs) {
-        reports.advanceTrials(nowNs);
+        reports.advanceWhatIfs(nowNs);
         if (isEnabled) {
             plans.advancePlans(nowNs);
         }

@@ -50,8 +50,8 @@ final class Entry {
     /** See {@link RepairRanks}. */
     final int rank;
 
-    /** The {@link Overlay#findWitnesses} of its broken paths, which it counts against; none in a trial. */
-    long witnesses;
+    /** The {@link Overlay#findParticipants} of its broken paths, which it counts against; none in a what-if. */
+    long participants;
 
     State state = State.NEGOTIATING;
     long plannedNs;

@@ -23,8 +23,8 @@ final class EntryIndex {
     private final List<Flow> changedFlows = new ArrayList<>();
     private final Long2ObjectLinkedOpenHashMap<Flow> unplannedFlows = new Long2ObjectLinkedOpenHashMap<>();
 
-    /** By domain: the entries that it is a witness of. */
-    private final Int2IntOpenHashMap witnessedCounts = new Int2IntOpenHashMap();
+    /** By domain: the entries that it is a participant of. */
+    private final Int2IntOpenHashMap reportedCounts = new Int2IntOpenHashMap();
 
     /** For the entry of a diversity group's member: the other members' paths when it was added. */
     private final Map<Entry, List<Path>> groupPathsByEntry = new HashMap<>();
@@ -32,24 +32,24 @@ final class EntryIndex {
     /** The inverse of {@link #groupPathsByEntry}, which finds the entries that avoid a flow that has left its group. */
     private final SetMultimap<Flow, Entry> entriesByAvoidedFlow = LinkedHashMultimap.create();
 
-    /** Returns whether one of {@code witnesses} has fewer than {@code maxCount} entries, over all plans. */
-    boolean hasRoom(Overlay overlay, long witnesses, long maxCount) {
-        for (long remaining = witnesses; remaining != 0; remaining &= remaining - 1) {
-            if (witnessedCounts.get(overlay.getFirstWitnessDomain(remaining)) < maxCount) {
+    /** Returns whether one of {@code participants} has fewer than {@code maxCount} entries, over all plans. */
+    boolean hasRoom(Overlay overlay, long participants, long maxCount) {
+        for (long remaining = participants; remaining != 0; remaining &= remaining - 1) {
+            if (reportedCounts.get(overlay.getFirstParticipantDomain(remaining)) < maxCount) {
                 return true;
             }
         }
         return false;
     }
 
-    private void chargeWitnesses(Entry entry, int change) {
-        for (long remaining = entry.witnesses; remaining != 0; remaining &= remaining - 1) {
-            witnessedCounts.addTo(entry.plan.overlay.getFirstWitnessDomain(remaining), change);
+    private void chargeParticipants(Entry entry, int change) {
+        for (long remaining = entry.participants; remaining != 0; remaining &= remaining - 1) {
+            reportedCounts.addTo(entry.plan.overlay.getFirstParticipantDomain(remaining), change);
         }
     }
 
     void addEntry(Entry entry) {
-        chargeWitnesses(entry, 1);
+        chargeParticipants(entry, 1);
         entry.next = firstEntries.put(entry.flow.key, entry);
         if (entry.flow.getGroup() != null && !entry.flow.isReverse()) {
             List<Path> groupPaths = listGroupPaths(entry.flow);
@@ -72,7 +72,7 @@ final class EntryIndex {
     }
 
     void removeEntry(Entry entry) {
-        chargeWitnesses(entry, -1);
+        chargeParticipants(entry, -1);
         List<Path> groupPaths = groupPathsByEntry.remove(entry);
         if (groupPaths != null) {
             groupPaths.forEach(path -> entriesByAvoidedFlow.remove(path.flow, entry));

@@ -55,13 +55,13 @@ final class EntryTable {
     final IntArrayList newRoutes = new IntArrayList();
     final LongArrayList newFirstLegIds = new LongArrayList();
 
-    /** The {@link Overlay#findWitnesses} of each broken path; all bits if there is no such path. */
-    final LongArrayList pathWitnesses = new LongArrayList();
+    /** The {@link Overlay#findParticipants} of each broken path; all bits if there is no such path. */
+    final LongArrayList pathParticipants = new LongArrayList();
 
     // By route index.
     final List<Route> routes = new ArrayList<>();
     final IntArrayList labels = new IntArrayList();
-    final LongArrayList routeWitnesses = new LongArrayList();
+    final LongArrayList routeParticipants = new LongArrayList();
 
     /** By route index, and one more: where the route's links start in {@link #links}. */
     final IntArrayList firstLinks = IntArrayList.of(0);
@@ -89,7 +89,7 @@ final class EntryTable {
                 brokenRoutes.add(NO_ROUTE);
                 newRoutes.add(NO_ROUTE);
                 newFirstLegIds.add(0);
-                pathWitnesses.add(0);
+                pathParticipants.add(0);
             }
         }
         Entry entry = new Entry(plan, freeSlots.popInt(), flow, brokenPaths);
@@ -103,7 +103,8 @@ final class EntryTable {
             brokenRoutes.set(
                     PATH_COUNT * entry.slot + index,
                     path == null || path.route == null ? NO_ROUTE : indexRoute(path.route, plan.overlay));
-            pathWitnesses.set(PATH_COUNT * entry.slot + index, path == null ? -1L : plan.overlay.findWitnesses(path));
+            pathParticipants.set(
+                    PATH_COUNT * entry.slot + index, path == null ? -1L : plan.overlay.findParticipants(path));
         }
         return entry;
     }
@@ -201,13 +202,13 @@ final class EntryTable {
                 || matches.test(newFirstLegIds.getLong(PATH_COUNT * slot + 1));
     }
 
-    /** Returns the live entries of which every broken path has one of {@code failedWitnesses}. */
-    BitSet findTriggeredSlots(long failedWitnesses) {
+    /** Returns the live entries of which every broken path has one of {@code failedParticipants}. */
+    BitSet findTriggeredSlots(long failedParticipants) {
         BitSet triggered = new BitSet(liveSlots.length());
-        long[] witnesses = pathWitnesses.elements();
+        long[] participants = pathParticipants.elements();
         for (int slot = liveSlots.nextSetBit(0); slot >= 0; slot = liveSlots.nextSetBit(slot + 1)) {
-            if ((witnesses[PATH_COUNT * slot] & failedWitnesses) != 0
-                    && (witnesses[PATH_COUNT * slot + 1] & failedWitnesses) != 0) {
+            if ((participants[PATH_COUNT * slot] & failedParticipants) != 0
+                    && (participants[PATH_COUNT * slot + 1] & failedParticipants) != 0) {
                 triggered.set(slot);
             }
         }
@@ -238,7 +239,7 @@ final class EntryTable {
             routeIndexesByLabel.put(route.label, index);
             routes.add(route);
             labels.add(route.label);
-            routeWitnesses.add(overlay.findWitnesses(route));
+            routeParticipants.add(overlay.findParticipants(route));
             links.addElements(links.size(), route.links);
             firstLinks.add(links.size());
             for (int hop = 0; hop < route.links.length; hop++) {

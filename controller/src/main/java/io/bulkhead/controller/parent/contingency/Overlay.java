@@ -28,12 +28,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The network as it would be after one risk has failed: its view and its ledger here, and their counterparts in the domains.
  *
- * <p>A domain that has a part of the risk is a <em>witness</em>, with one bit in a mask. Its word counts only for the paths that
+ * <p>A domain that has a part of the risk is a <em>participant</em>, with one bit in a mask. Its word counts only for the paths that
  * its own part breaks.
  */
 final class Overlay {
-    /** Stands for the witnesses beyond the 63rd, whose reports trigger nothing. */
-    private static final long UNCOUNTED_WITNESS = Long.MIN_VALUE;
+    /** Stands for the participants beyond the 63rd, whose reports trigger nothing. */
+    private static final long UNCOUNTED_PARTICIPANT = Long.MIN_VALUE;
 
     /** Bounds what a lying domain can make the parent remember. */
     private static final int MAX_BROKEN_LEG_COUNT = 1 << 17;
@@ -53,13 +53,13 @@ final class Overlay {
         DomainCosts costs;
 
         boolean hasAnswered;
-        long witness;
+        long participant;
     }
 
     final Risk risk;
 
-    /** See {@link Trial}. */
-    final boolean isTrial;
+    /** See {@link WhatIf}. */
+    final boolean isWhatIf;
 
     final BoundaryLedger ledger;
     final BitSet failedLinks = new BitSet();
@@ -69,15 +69,15 @@ final class Overlay {
     private final ParentContext parent;
     private final BoundaryTopology topology;
     private final Part[] parts;
-    private final int[] witnessDomains = new int[Long.SIZE];
-    private long allWitnesses;
-    private long damagedWitnesses;
-    private long failedWitnesses;
+    private final int[] participantDomains = new int[Long.SIZE];
+    private long allParticipants;
+    private long damagedParticipants;
+    private long failedParticipants;
     private @Nullable TopologyView view;
     private @Nullable TopologyView baseView;
 
-    Overlay(ParentContext parent, long planId, Risk risk, boolean isTrial) {
-        this.isTrial = isTrial;
+    Overlay(ParentContext parent, long planId, Risk risk, boolean isWhatIf) {
+        this.isWhatIf = isWhatIf;
         this.parent = parent;
         this.planId = planId;
         salt = parent.environment().getRandom().nextLong();
@@ -116,11 +116,11 @@ final class Overlay {
     void attachDomain(int domain, Session session) {
         Part part = parts[domain];
         part.session = session;
-        // A region has no overlays. Only a trial includes one.
+        // A region has no overlays. Only a what-if includes one.
         part.hasAnswered = parent.children().getChild(domain).isRegion;
         part.outbox = null;
         PlanCommand.Builder command = getOutbox(domain)
-                .setIsTrial(isTrial)
+                .setIsWhatIf(isWhatIf)
                 .setRisk(risk.hasInteriorId() && risk.getDomain() != domain ? Risk.getDefaultInstance() : risk);
         failedLinks.stream()
                 .filter(link -> topology.findExit(domain, link) >= 0)
@@ -173,16 +173,16 @@ final class Overlay {
 
     private void setState(int domain, PlanReport.State state) {
         Part part = parts[domain];
-        if (state != PlanReport.State.NO_PART && part.witness == 0) {
-            part.witness = allWitnesses == -1L ? UNCOUNTED_WITNESS : allWitnesses + 1;
-            allWitnesses |= part.witness;
-            witnessDomains[Long.numberOfTrailingZeros(part.witness)] = domain;
+        if (state != PlanReport.State.NO_PART && part.participant == 0) {
+            part.participant = allParticipants == -1L ? UNCOUNTED_PARTICIPANT : allParticipants + 1;
+            allParticipants |= part.participant;
+            participantDomains[Long.numberOfTrailingZeros(part.participant)] = domain;
         }
-        boolean isFailed = state == PlanReport.State.FAILED && part.witness != UNCOUNTED_WITNESS;
-        failedWitnesses = isFailed ? failedWitnesses | part.witness : failedWitnesses & ~part.witness;
-        damagedWitnesses = isFailed || state == PlanReport.State.DAMAGED
-                ? damagedWitnesses | part.witness
-                : damagedWitnesses & ~part.witness;
+        boolean isFailed = state == PlanReport.State.FAILED && part.participant != UNCOUNTED_PARTICIPANT;
+        failedParticipants = isFailed ? failedParticipants | part.participant : failedParticipants & ~part.participant;
+        damagedParticipants = isFailed || state == PlanReport.State.DAMAGED
+                ? damagedParticipants | part.participant
+                : damagedParticipants & ~part.participant;
     }
 
     void setCosts(int domain, DomainCosts costs) {
@@ -205,31 +205,31 @@ final class Overlay {
         return view;
     }
 
-    /** Returns the witnesses whose parts break {@code path}; none if the risk spares it. */
-    long findWitnesses(Path path) {
-        return findWitness(path.flow.source.getDomain(), path.getRecord().getFirstLegId())
-                | (path.route == null ? 0 : findWitnesses(path.route));
+    /** Returns the participants whose parts break {@code path}; none if the risk spares it. */
+    long findParticipants(Path path) {
+        return findParticipant(path.flow.source.getDomain(), path.getRecord().getFirstLegId())
+                | (path.route == null ? 0 : findParticipants(path.route));
     }
 
-    long findWitnesses(Route route) {
-        long witnesses = 0;
+    long findParticipants(Route route) {
+        long participants = 0;
         for (int index = 0; index < route.links.length; index++) {
-            witnesses |= findWitness(route.domains[index + 1], route.getLegId(index));
+            participants |= findParticipant(route.domains[index + 1], route.getLegId(index));
             if (failedLinks.get(route.getPort(index))) {
-                witnesses |= parts[route.domains[index]].witness
-                        | parts[route.domains[index + 1]].witness
-                        | (isTrial ? UNCOUNTED_WITNESS : 0);
+                participants |= parts[route.domains[index]].participant
+                        | parts[route.domains[index + 1]].participant
+                        | (isWhatIf ? UNCOUNTED_PARTICIPANT : 0);
             }
         }
-        return witnesses;
+        return participants;
     }
 
-    private long findWitness(int domain, long legId) {
+    private long findParticipant(int domain, long legId) {
         if (isFailedDomain(domain)) {
-            return UNCOUNTED_WITNESS;
+            return UNCOUNTED_PARTICIPANT;
         }
         Part part = parts[domain];
-        return part.witness != 0 && part.brokenLegIds.contains(saltLegId(legId)) ? part.witness : 0;
+        return part.participant != 0 && part.brokenLegIds.contains(saltLegId(legId)) ? part.participant : 0;
     }
 
     /** A bijection that keeps a domain from choosing leg IDs whose hashes collide. */
@@ -237,18 +237,18 @@ final class Overlay {
         return HashCommon.murmurHash3(legId ^ salt);
     }
 
-    /** Returns the domain of the lowest bit of {@code witnesses}. */
-    int getFirstWitnessDomain(long witnesses) {
-        return witnessDomains[Long.numberOfTrailingZeros(witnesses)];
+    /** Returns the domain of the lowest bit of {@code participants}. */
+    int getFirstParticipantDomain(long participants) {
+        return participantDomains[Long.numberOfTrailingZeros(participants)];
     }
 
-    boolean isWitness(int domain) {
-        return parts[domain].witness != 0 || isFailedDomain(domain);
+    boolean isParticipant(int domain) {
+        return parts[domain].participant != 0 || isFailedDomain(domain);
     }
 
     /** Forgets what the domain has reported down, and tells it that no activation follows. */
     void dismissFailure(int domain) {
-        if ((parts[domain].witness & damagedWitnesses) != 0) {
+        if ((parts[domain].participant & damagedParticipants) != 0) {
             setState(domain, PlanReport.State.INTACT);
             getOutbox(domain).setIsDismissed(true);
         }
@@ -271,25 +271,25 @@ final class Overlay {
     BitSet findCommonCauses() {
         BitSet causes = new BitSet();
         causes.set(0, parts.length);
-        for (long remaining = failedWitnesses; remaining != 0; remaining &= remaining - 1) {
-            causes.and(findCauses(getFirstWitnessDomain(remaining)));
+        for (long remaining = failedParticipants; remaining != 0; remaining &= remaining - 1) {
+            causes.and(findCauses(getFirstParticipantDomain(remaining)));
         }
         return causes;
     }
 
-    long getAllWitnesses() {
-        return allWitnesses;
+    long getAllParticipants() {
+        return allParticipants;
     }
 
-    long getFailedWitnesses() {
-        return failedWitnesses;
+    long getFailedParticipants() {
+        return failedParticipants;
     }
 
     boolean isDamaged() {
-        return damagedWitnesses != 0;
+        return damagedParticipants != 0;
     }
 
     boolean isWhollyFailed() {
-        return failedWitnesses != 0 && failedWitnesses == allWitnesses;
+        return failedParticipants != 0 && failedParticipants == allParticipants;
     }
 }

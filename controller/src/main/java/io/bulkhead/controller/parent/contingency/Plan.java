@@ -40,13 +40,13 @@ final class Plan {
     private int refusalCursor;
     private boolean isClosed;
 
-    Plan(ParentContext parent, PlannedCommits commits, EntryIndex index, Risk risk, boolean isTrial) {
+    Plan(ParentContext parent, PlannedCommits commits, EntryIndex index, Risk risk, boolean isWhatIf) {
         this.parent = parent;
         this.commits = commits;
         this.index = index;
         id = parent.counters().issueKey();
         createdNs = parent.getTimeNs();
-        overlay = new Overlay(parent, id, risk, isTrial);
+        overlay = new Overlay(parent, id, risk, isWhatIf);
     }
 
     @Nullable
@@ -58,22 +58,25 @@ final class Plan {
     @Nullable
     Entry addEntry(Flow flow) {
         List<Path> paths = flow.getPaths();
-        long firstWitnesses = overlay.findWitnesses(paths.get(0));
-        long lastWitnesses = paths.size() == 1 ? firstWitnesses : overlay.findWitnesses(paths.get(1));
-        long witnesses = firstWitnesses | lastWitnesses;
+        long firstParticipants = overlay.findParticipants(paths.get(0));
+        long lastParticipants = paths.size() == 1 ? firstParticipants : overlay.findParticipants(paths.get(1));
+        long participants = firstParticipants | lastParticipants;
         // A domain that names its legs as broken in every plan must not multiply the entries.
-        if (witnesses == 0
+        if (participants == 0
                 || findEntry(flow) != null
-                || !(overlay.isTrial || index.hasRoom(overlay, witnesses, RiskRanking.computeEntryBudget(parent)))) {
+                || !(overlay.isWhatIf
+                        || index.hasRoom(overlay, participants, RiskRanking.computeEntryBudget(parent)))) {
             return null;
         }
         Entry entry = entries.addEntry(
                 this,
                 flow,
-                firstWitnesses != 0 && lastWitnesses != 0 ? paths : List.of(paths.get(firstWitnesses != 0 ? 0 : 1)));
-        entry.witnesses = overlay.isTrial ? 0 : witnesses;
+                firstParticipants != 0 && lastParticipants != 0
+                        ? paths
+                        : List.of(paths.get(firstParticipants != 0 ? 0 : 1)));
+        entry.participants = overlay.isWhatIf ? 0 : participants;
         index.addEntry(entry);
-        if (flow.getReverse() != null && !overlay.isTrial) {
+        if (flow.getReverse() != null && !overlay.isWhatIf) {
             entry.opposite = entries.addEntry(
                     this,
                     flow.getReverse(),
@@ -87,10 +90,10 @@ final class Plan {
         return entry;
     }
 
-    /** A trial has one entry for both directions of a flow. */
+    /** A what-if has one entry for both directions of a flow. */
     private void chargeOldPath(Path path, long sign) {
         overlay.chargePath(path.direction, path.getRecord(), sign * path.bandwidthKbps);
-        Path reversed = overlay.isTrial ? findReversedPath(path) : null;
+        Path reversed = overlay.isWhatIf ? findReversedPath(path) : null;
         if (reversed != null) {
             overlay.chargePath(reversed.direction, reversed.getRecord(), sign * reversed.bandwidthKbps);
         }
@@ -128,8 +131,8 @@ final class Plan {
         return paths;
     }
 
-    /** Reserves the paths of a trial's entry in the overlay. */
-    void setTrialPaths(Entry entry, List<PathRecord> paths, List<PathRecord> reversePaths) {
+    /** Reserves the paths of a what-if's entry in the overlay. */
+    void setWhatIfPaths(Entry entry, List<PathRecord> paths, List<PathRecord> reversePaths) {
         entry.newPaths = paths;
         paths.forEach(path -> overlay.chargePath(entry.flow, path, entry.bandwidthKbps));
         Flow reverse = entry.flow.getReverse();

@@ -56,7 +56,7 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
 
         boolean isSinglePath;
 
-        /** A trial seeks the provisional path that a disconnected member of a diversity group would get. */
+        /** A what-if seeks the provisional path that a disconnected member of a diversity group would get. */
         boolean ignoresGroupSrlgs;
 
         boolean admitsFaultyLinks;
@@ -86,10 +86,10 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
             reserve.setPlan(entry.plan.id).setRank(Ranks.COUNT).setAvoidsFaultyLinks(avoidsFaultyLinks);
         }
 
-        /** A survivor that a plan moves still forwards at the commit, so only a trial may use its capacity. */
+        /** A survivor that a plan moves still forwards at the commit, so only a what-if may use its capacity. */
         @Nullable
         Path findCreditedPath() {
-            return entry.plan.overlay.isTrial ? entry.findSurvivor() : null;
+            return entry.plan.overlay.isWhatIf ? entry.findSurvivor() : null;
         }
 
         @Override
@@ -116,9 +116,9 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
     private final ParentContext parent;
     private final PlannedCommits commits;
     private final Allocator<EntryAttempt> allocator;
-    private final boolean isTrial;
+    private final boolean isWhatIf;
 
-    /** For a trial: the entries whose paths it takes over. */
+    /** For a what-if: the entries whose paths it takes over. */
     private final Function<Flow, @Nullable Entry> plannedEntries;
 
     private final long createdNs;
@@ -156,7 +156,7 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
             Function<Flow, @Nullable Entry> plannedEntries) {
         this.estimatedEntryCount = estimatedEntryCount;
         this.plannedEntries = plannedEntries;
-        isTrial = plan.overlay.isTrial;
+        isWhatIf = plan.overlay.isWhatIf;
         this.parent = parent;
         this.commits = commits;
         this.plan = plan;
@@ -222,21 +222,21 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
 
     void addFlow(Flow flow) {
         boolean isEligible =
-                isTrial ? !flow.getPaths().isEmpty() && !flow.isDeleteRequested() : Entry.isPlannable(flow);
+                isWhatIf ? !flow.getPaths().isEmpty() && !flow.isDeleteRequested() : Entry.isPlannable(flow);
         if (!isEligible
                 && !flow.isDeleteRequested()
-                && flow.getPaths().stream().anyMatch(path -> plan.overlay.findWitnesses(path) != 0)) {
+                && flow.getPaths().stream().anyMatch(path -> plan.overlay.findParticipants(path) != 0)) {
             unplannableFlows.add(flow);
         } else {
             unplannableFlows.remove(flow);
         }
         Entry entry = (isPopulated || scan != null) && isEligible ? plan.addEntry(flow) : null;
-        if (entry != null && (isTrial ? needsTrialNegotiation(entry) : !preemptions.deferIfEvicted(entry))) {
+        if (entry != null && (isWhatIf ? needsWhatIfNegotiation(entry) : !preemptions.deferIfEvicted(entry))) {
             changedEntries.add(entry);
         }
     }
 
-    private boolean needsTrialNegotiation(Entry entry) {
+    private boolean needsWhatIfNegotiation(Entry entry) {
         Flow flow = entry.flow;
         Entry planned = plannedEntries.apply(flow);
         if (planned != null
@@ -246,7 +246,7 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
                 && flow.getGroup() == null
                 && !plan.hasUnusableRoute(planned)) {
             entry.keepsSurvivor = planned.keepsSurvivor;
-            plan.setTrialPaths(
+            plan.setWhatIfPaths(
                     entry, planned.newPaths, planned.opposite == null ? List.of() : planned.opposite.newPaths);
             return false;
         }
@@ -305,7 +305,7 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
         BitSet avoidedDomains = (BitSet) parent.network()
                 .addDrainedDomains(parent.trust().getExcludedDomains())
                 .clone();
-        if (!isTrial) {
+        if (!isWhatIf) {
             avoidedDomains.or(parent.trust().getLastResorts());
         }
         for (Child child : parent.children().getAll()) {
@@ -340,7 +340,7 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
     }
 
     private RelatedPaths getRelatedPaths(Entry entry) {
-        if (isTrial) {
+        if (isWhatIf) {
             return plan.getRelatedPaths(entry);
         }
         // The survivor is not credited, in either direction.
@@ -371,7 +371,7 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
         } else if (!attempt.relatedPaths.equals(getRelatedPaths(entry))) {
             // Another member of its group has new paths.
             beginNegotiation(attempt, nowNs);
-        } else if (step instanceof Step.Agreed agreed && !isTrial && crossesFaultyLink(agreed)) {
+        } else if (step instanceof Step.Agreed agreed && !isWhatIf && crossesFaultyLink(agreed)) {
             // An activation would reject it, so the flow is negotiated after the failure.
             endAttempt(attempt);
         } else if (step instanceof Step.Agreed agreed) {
@@ -402,14 +402,14 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
         } else if (attempt.avoidsFaultyLinks) {
             attempt.admitsFaultyLinks = true;
             beginNegotiation(attempt, nowNs);
-        } else if (!isTrial && refused.refusal().getReason() == RefusalReason.DOMAIN_UNAVAILABLE) {
+        } else if (!isWhatIf && refused.refusal().getReason() == RefusalReason.DOMAIN_UNAVAILABLE) {
             postponeAttempt(attempt, nowNs);
         } else if (refused.hasReachedLimit() && allocator.extendLimits(attempt)) {
             return;
-        } else if (!isTrial && refused.refusal().getReason() == RefusalReason.SEARCH_LIMIT) {
+        } else if (!isWhatIf && refused.refusal().getReason() == RefusalReason.SEARCH_LIMIT) {
             // It proves nothing, so the flow is negotiated after the failure.
             endAttempt(attempt);
-        } else if (!isTrial
+        } else if (!isWhatIf
                 && refused.capacityLimited()
                 && preemptions.evictFor(entry, attempt.queue == initialEntries, refused.shortage())) {
             entry.refusal = null;
@@ -433,7 +433,7 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
 
     /** A real plan leaves that last try to the update that checks its refusal. */
     private boolean mayIgnoreGroupSrlgs(EntryAttempt attempt) {
-        return isTrial
+        return isWhatIf
                 && !attempt.ignoresGroupSrlgs
                 && !attempt.relatedPaths.groupPaths().isEmpty()
                 && attempt.entry.findSurvivor() == null
@@ -444,8 +444,8 @@ final class PlanBuilder implements Allocator.Listener<PlanBuilder.EntryAttempt>,
     private void completeEntry(
             EntryAttempt attempt, List<PathRecord> paths, List<PathRecord> reversePaths, long nowNs) {
         endAttempt(attempt);
-        if (isTrial) {
-            plan.setTrialPaths(attempt.entry, paths, reversePaths);
+        if (isWhatIf) {
+            plan.setWhatIfPaths(attempt.entry, paths, reversePaths);
             return;
         }
         plan.setPaths(attempt.entry, paths, nowNs);

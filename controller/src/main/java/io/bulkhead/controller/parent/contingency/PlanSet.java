@@ -215,16 +215,17 @@ final class PlanSet implements RouteTable.Listener {
         builders.values().forEach(builder -> unselectedPlans.put(builder.plan.overlay.risk, builder));
         long budget = RiskRanking.computeEntryBudget(parent);
         boolean hasBacklog = countUnstartedEntries() > budget / BUDGET_PER_UNSTARTED_ENTRY;
+        PlanBudget admitted =
+                new PlanBudget(budget, !parent.topology().getInventory().hasPlanBudget());
         Risk largest = null;
         RiskRanking.RankedRisk missing = null;
         // The lower threshold keeps a plan from coming and going with a few flows.
         for (RiskRanking.RankedRisk ranked :
                 Iterables.limit(ranking.listCandidates(minFlowCount - minFlowCount / 4), MAX_PLAN_COUNT)) {
             PlanBuilder builder = unselectedPlans.get(ranked.risk());
-            if (ranked.flowCount() > budget || (builder == null && ranked.flowCount() < minFlowCount)) {
+            if ((builder == null && ranked.flowCount() < minFlowCount) || !admitted.tryAdmit(ranked)) {
                 continue;
             }
-            budget -= ranked.flowCount();
             largest = largest == null ? ranked.risk() : largest;
             if (builder != null && !builder.plan.needsRebuild(nowNs) && !builder.isOutgrown(ranked.flowCount())) {
                 unselectedPlans.remove(ranked.risk());

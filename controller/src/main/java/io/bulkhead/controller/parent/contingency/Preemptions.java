@@ -1,6 +1,6 @@
 package io.bulkhead.controller.parent.contingency;
 
-import io.bulkhead.allocation.Shortage;
+import io.bulkhead.allocation.CapacityDeficit;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.protocol.PathRecord;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -48,7 +48,7 @@ final class Preemptions {
     }
 
     /** Returns whether {@code entry} has evicted others, and is queued again. An initial entry had its turn before them. */
-    boolean evictFor(Entry entry, boolean isInitial, Shortage shortage) {
+    boolean evictFor(Entry entry, boolean isInitial, CapacityDeficit shortage) {
         if (refusedEpochs.get(entry.flow.key) == entry.epoch) {
             return false;
         }
@@ -93,7 +93,7 @@ final class Preemptions {
     }
 
     /** Groups them by their legs and links in {@code shortage}. The widest groups come first, as the likeliest to fill a link. */
-    private static List<List<Entry>> groupCandidates(List<Entry> candidates, Shortage shortage) {
+    private static List<List<Entry>> groupCandidates(List<Entry> candidates, CapacityDeficit shortage) {
         record Group(List<Entry> entries, long totalKbps) {}
         return candidates.stream()
                 .collect(Collectors.groupingBy(
@@ -121,7 +121,7 @@ final class Preemptions {
     }
 
     /** Returns a hash of the legs and directed links that {@code entry} has in {@code shortage}, or 0 if it has none. */
-    private static long computeShortageKey(Entry entry, Shortage shortage) {
+    private static long computeShortageKey(Entry entry, CapacityDeficit shortage) {
         long key = 0;
         if (shortage.hasDomain(entry.flow.source.getDomain())) {
             for (PathRecord path : entry.newPaths) {

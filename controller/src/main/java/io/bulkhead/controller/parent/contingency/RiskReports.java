@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What operators can ask about risks: which there are, the state of their plans, and what a cut would do. */
 public final class RiskReports {
-    public static final int MAX_TRIAL_COUNT = 2;
+    public static final int MAX_WHAT_IF_COUNT = 2;
 
     /** A gateway waits 10 s for the reply. */
-    private static final long TRIAL_TIMEOUT_NS = 9_000 * Timing.MS;
+    private static final long WHAT_IF_TIMEOUT_NS = 9_000 * Timing.MS;
 
     /** While flows keep changing, a few entries are always being planned again. */
     private static final int MIN_READY_PERCENT = 99;
@@ -28,7 +28,7 @@ public final class RiskReports {
     private final ParentContext parent;
     private final UpdateEngine engine;
     private final PlanSet plans;
-    private final List<Trial> trials = new ArrayList<>();
+    private final List<WhatIf> whatIfs = new ArrayList<>();
 
     RiskReports(ParentContext parent, UpdateEngine engine, PlanSet plans) {
         this.parent = parent;
@@ -64,11 +64,11 @@ public final class RiskReports {
                 .orElse(null);
     }
 
-    /** Returns false if {@link #MAX_TRIAL_COUNT} are in progress. {@code onResult} gets null after a timeout. */
+    /** Returns false if {@link #MAX_WHAT_IF_COUNT} are in progress. {@code onResult} gets null after a timeout. */
     public boolean assessCut(Risk risk, Consumer<@Nullable CutAssessment> onResult) {
         PlanBuilder builder = findBuilder(risk);
-        return trials.size() < MAX_TRIAL_COUNT
-                && trials.add(new Trial(
+        return whatIfs.size() < MAX_WHAT_IF_COUNT
+                && whatIfs.add(new WhatIf(
                         parent,
                         engine.plannedCommits,
                         risk,
@@ -78,9 +78,9 @@ public final class RiskReports {
 
     void handleReport(Child child, PlanReport report) {
         try {
-            for (Trial trial : trials) {
-                if (trial.builder.plan.id == report.getPlan()) {
-                    trial.applyReport(child.number, report);
+            for (WhatIf whatIf : whatIfs) {
+                if (whatIf.builder.plan.id == report.getPlan()) {
+                    whatIf.applyReport(child.number, report);
                 }
             }
         } catch (InvalidClaimException e) {
@@ -89,22 +89,22 @@ public final class RiskReports {
     }
 
     void onSessionEnded(Child child) {
-        trials.forEach(trial -> trial.builder.abandonAttempts(attempt -> attempt.hasDomain(child.number)));
+        whatIfs.forEach(whatIf -> whatIf.builder.abandonAttempts(attempt -> attempt.hasDomain(child.number)));
     }
 
-    void advanceTrials(long nowNs) {
-        for (Trial trial : List.copyOf(trials)) {
+    void advanceWhatIfs(long nowNs) {
+        for (WhatIf whatIf : List.copyOf(whatIfs)) {
             if (engine.getUpdateCount() <= parent.getSettings().busyUpdateCount()) {
-                trial.startAttempts(nowNs);
+                whatIf.startAttempts(nowNs);
             }
-            if (trial.isComplete() || nowNs - trial.startNs > TRIAL_TIMEOUT_NS) {
-                trials.remove(trial);
-                trial.onResult.accept(trial.isComplete() ? trial.createAssessment() : null);
-                trial.close();
+            if (whatIf.isComplete() || nowNs - whatIf.startNs > WHAT_IF_TIMEOUT_NS) {
+                whatIfs.remove(whatIf);
+                whatIf.onResult.accept(whatIf.isComplete() ? whatIf.createAssessment() : null);
+                whatIf.close();
             } else {
-                trial.builder.checkTimeouts(nowNs);
-                trial.builder.advanceAttempts(nowNs);
-                trial.builder.plan.overlay.sendCommands();
+                whatIf.builder.checkTimeouts(nowNs);
+                whatIf.builder.advanceAttempts(nowNs);
+                whatIf.builder.plan.overlay.sendCommands();
             }
         }
     }

@@ -13,15 +13,15 @@ import java.util.function.Consumer;
 final class RiskScan {
     private final Overlay overlay;
     private final Iterator<Route> routes;
-    private final Iterator<Child> witnesses;
+    private final Iterator<Child> participants;
     private Iterator<Flow> ingressFlows = Collections.emptyIterator();
 
     /** A flow that changes later may be missed. */
     RiskScan(ParentContext parent, Overlay overlay) {
         this.overlay = overlay;
         routes = new ArrayList<>(parent.routes().getRoutes()).iterator();
-        witnesses = parent.children().getAll().stream()
-                .filter(child -> overlay.isWitness(child.number))
+        participants = parent.children().getAll().stream()
+                .filter(child -> overlay.isParticipant(child.number))
                 .toList()
                 .iterator();
     }
@@ -31,14 +31,14 @@ final class RiskScan {
         for (int remainingCount = maxCount; remainingCount > 0; remainingCount--) {
             if (routes.hasNext()) {
                 Route route = routes.next();
-                if (overlay.findWitnesses(route) != 0) {
+                if (overlay.findParticipants(route) != 0) {
                     route.paths.forEach(path -> visitor.accept(path.flow));
                     remainingCount -= route.paths.size();
                 }
             } else if (ingressFlows.hasNext()) {
                 visitor.accept(ingressFlows.next().owner);
-            } else if (witnesses.hasNext()) {
-                ingressFlows = new ArrayList<>(witnesses.next().ingressFlows).iterator();
+            } else if (participants.hasNext()) {
+                ingressFlows = new ArrayList<>(participants.next().ingressFlows).iterator();
             } else {
                 return true;
             }

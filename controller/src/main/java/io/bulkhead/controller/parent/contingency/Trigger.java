@@ -54,7 +54,7 @@ final class Trigger {
     /** For the whole risk, computed while its last reports are awaited. Later requests are as those during an activation. */
     private @Nullable Admission earlyAdmission;
 
-    private int failedWitnessCount;
+    private int failedParticipantCount;
     private boolean isSecondActivation;
 
     private long settlementStartNs;
@@ -155,12 +155,12 @@ final class Trigger {
         firstReportNs = nowNs;
         lastReportNs = nowNs;
         reporters.clear();
-        failedWitnessCount = 0;
+        failedParticipantCount = 0;
     }
 
     private List<Plan> listOtherFailures() {
         return plans.listDamagedPlans().stream()
-                .filter(plan -> plan.overlay.getFailedWitnesses() != 0
+                .filter(plan -> plan.overlay.getFailedParticipants() != 0
                         && !firstCauses.stream().allMatch(plan.overlay.findCommonCauses()::get))
                 .toList();
     }
@@ -178,9 +178,9 @@ final class Trigger {
         Plan largest = damaged.stream()
                 .max(Comparator.comparingInt(plan -> plan.entries.getEntryCount()))
                 .orElse(null);
-        int witnessCount = largest == null ? 0 : Long.bitCount(largest.overlay.getFailedWitnesses());
-        if (witnessCount > failedWitnessCount) {
-            failedWitnessCount = witnessCount;
+        int participantCount = largest == null ? 0 : Long.bitCount(largest.overlay.getFailedParticipants());
+        if (participantCount > failedParticipantCount) {
+            failedParticipantCount = participantCount;
             lastReportNs = nowNs;
         }
         // The cut of one link has at most two reporters, and must not wait long for the rest of its SRLG.
@@ -190,13 +190,13 @@ final class Trigger {
         if (largest != null && !largest.overlay.isWhollyFailed() && mayGrow) {
             if (earlyAdmission == null && reporters.cardinality() > 2) {
                 plans.invalidateEntries();
-                earlyAdmission = admitPlan(largest, largest.overlay.getAllWitnesses());
+                earlyAdmission = admitPlan(largest, largest.overlay.getAllParticipants());
             }
             return;
         }
         if (earlyAdmission == null
                 || largest == null
-                || !earlyAdmission.isFor(largest, largest.overlay.getFailedWitnesses())) {
+                || !earlyAdmission.isFor(largest, largest.overlay.getFailedParticipants())) {
             earlyAdmission = null;
             plans.invalidateEntries();
         }
@@ -204,12 +204,12 @@ final class Trigger {
                 ? largest
                 : damaged.stream()
                         .max(Comparator.comparingInt(plan -> plan.entries
-                                .findTriggeredSlots(plan.overlay.getFailedWitnesses())
+                                .findTriggeredSlots(plan.overlay.getFailedParticipants())
                                 .cardinality()))
                         .orElse(null);
         Admission admission = selected == null || earlyAdmission != null
                 ? earlyAdmission
-                : admitPlan(selected, selected.overlay.getFailedWitnesses());
+                : admitPlan(selected, selected.overlay.getFailedParticipants());
         if (selected == null
                 || admission == null
                 || 2 * admission.admittedSlots.cardinality()
@@ -232,12 +232,12 @@ final class Trigger {
                 (nowNs - firstReportNs) / Timing.MS);
     }
 
-    private Admission admitPlan(Plan plan, long failedWitnesses) {
+    private Admission admitPlan(Plan plan, long failedParticipants) {
 
         return new Admission(
                 parent,
                 plan,
-                failedWitnesses,
+                failedParticipants,
                 engine.plannedCommits.collectOfferedLabels(),
                 recentFailures.listFailures(),
                 plans.streamUnplannedFlows(plan),

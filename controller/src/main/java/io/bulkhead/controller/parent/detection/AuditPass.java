@@ -1,9 +1,10 @@
 package io.bulkhead.controller.parent.detection;
 
+import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.RouteTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,30 +18,34 @@ import java.util.random.RandomGenerator;
 final class AuditPass {
     private static final int MAX_UNSKIPPED_ROUTE_COUNT = 256;
 
-    private final ArrayDeque<Route> remainingRoutes;
+    private final RouteTable routes;
+    private final ArrayDeque<Child> remainingSources;
+    private final ArrayDeque<Route> remainingRoutes = new ArrayDeque<>();
     private final boolean skipsRoutes;
 
     /** A child chooses the IDs, and could make them collide in an open hash table. */
     private final Map<Integer, Set<Long>> fastLegIdsByLink = new HashMap<>();
 
-    /** Routes between the same domains are adjacent, so that they share messages. Each pass starts at another. */
-    AuditPass(Collection<Route> routes, RandomGenerator random) {
-        List<Route> sorted = new ArrayList<>(routes);
-        sorted.removeIf(route -> !isAuditable(route));
-        sorted.sort(Comparator.comparingInt(Route::getSourceDomain)
-                .thenComparingInt(route -> route.domains[route.links.length]));
-        skipsRoutes = sorted.size() > MAX_UNSKIPPED_ROUTE_COUNT;
-        Collections.rotate(sorted, skipsRoutes ? random.nextInt(sorted.size()) : 0);
-        remainingRoutes = new ArrayDeque<>(sorted);
+    /** {@code sources} are the domains whose routes the pass takes. Each pass starts at another. */
+    AuditPass(RouteTable routes, List<Child> sources, RandomGenerator random) {
+        this.routes = routes;
+        skipsRoutes = routes.getRoutes().stream()
+                .filter(AuditPass::isAuditable)
+                .skip(MAX_UNSKIPPED_ROUTE_COUNT)
+                .findAny()
+                .isPresent();
+        List<Child> rotated = new ArrayList<>(sources);
+        Collections.rotate(rotated, skipsRoutes && !sources.isEmpty() ? random.nextInt(sources.size()) : 0);
+        remainingSources = new ArrayDeque<>(rotated);
     }
 
     boolean isFinished() {
-        return remainingRoutes.isEmpty();
+        return remainingRoutes.isEmpty() && remainingSources.isEmpty();
     }
 
     List<Route> takeRoutes(int maxCount) {
         List<Route> taken = new ArrayList<>();
-        while (taken.size() < maxCount && !remainingRoutes.isEmpty()) {
+        while (hasNextRoute() && taken.size() < maxCount) {
             Route route = remainingRoutes.remove();
             if (isAuditable(route)
                     && (!skipsRoutes
@@ -51,6 +56,21 @@ final class AuditPass {
             }
         }
         return taken;
+    }
+
+    /**
+     * Sorts the routes of one source at a time, since sorting all would stall the controller. Routes between the same domains
+     * are adjacent, so that they share messages.
+     */
+    private boolean hasNextRoute() {
+        while (remainingRoutes.isEmpty() && !remainingSources.isEmpty()) {
+            int source = remainingSources.remove().number;
+            routes.copyRoutesInDomain(source).stream()
+                    .filter(route -> route.getSourceDomain() == source && isAuditable(route))
+                    .sorted(Comparator.comparingInt(route -> route.domains[route.links.length]))
+                    .forEach(remainingRoutes::add);
+        }
+        return !remainingRoutes.isEmpty();
     }
 
     void recordFastRoute(Route route) {

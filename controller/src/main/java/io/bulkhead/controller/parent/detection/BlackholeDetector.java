@@ -43,7 +43,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
     private final TransitShutdown shutdown;
     private final RouteChecks checks;
     private final CounterRounds rounds;
-    private final Int2ObjectMap<TransitSurvey> surveysByDomain = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<TransitDelivery> surveysByDomain = new Int2ObjectLinkedOpenHashMap<>();
 
     /** By domain that is only reported as silent: the others that could have caused all its losses. */
     private final Int2ObjectMap<BitSet> alternativeCauses = new Int2ObjectLinkedOpenHashMap<>();
@@ -53,7 +53,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
     private final BitSet domainsWithSilentSentinel = new BitSet();
     private final Int2LongMap silenceTimesNs = new Int2LongOpenHashMap();
 
-    private Int2ObjectMap<List<CounterAnalysis.Witness>> witnessesByDomain = new Int2ObjectOpenHashMap<>();
+    private Int2ObjectMap<List<CounterAnalysis.ReferenceRoute>> referencesByDomain = new Int2ObjectOpenHashMap<>();
 
     BlackholeDetector(
             BoundaryTopology topology,
@@ -72,12 +72,12 @@ final class BlackholeDetector implements RouteChecks.Listener {
         this.rounds = rounds;
     }
 
-    void setWitnesses(Int2ObjectMap<List<CounterAnalysis.Witness>> witnesses) {
-        witnessesByDomain = witnesses;
+    void setReferences(Int2ObjectMap<List<CounterAnalysis.ReferenceRoute>> references) {
+        referencesByDomain = references;
     }
 
-    Collection<List<CounterAnalysis.Witness>> getWitnessLists() {
-        return witnessesByDomain.values();
+    Collection<List<CounterAnalysis.ReferenceRoute>> getReferenceLists() {
+        return referencesByDomain.values();
     }
 
     /** A survey starts at the first sign, since waiting for that route's own check would double the round trips. */
@@ -105,7 +105,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
         for (int index = Math.max(1, loss.fromIndex());
                 index <= loss.toIndex() && index < route.links.length;
                 index++) {
-            TransitSurvey survey = surveysByDomain.get(route.domains[index]);
+            TransitDelivery survey = surveysByDomain.get(route.domains[index]);
             if (survey != null && loss.kind() != Loss.Kind.STEADY) {
                 survey.deliveries.remove(route);
                 survey.losses.put(route, loss);
@@ -123,13 +123,13 @@ final class BlackholeDetector implements RouteChecks.Listener {
 
     @Override
     public long getEvidenceStartNs(int domain) {
-        TransitSurvey survey = surveysByDomain.get(domain);
+        TransitDelivery survey = surveysByDomain.get(domain);
         return survey == null ? Long.MAX_VALUE : survey.evidenceStartNs;
     }
 
     @Override
     public void onDelivery(Route route, int index, long startNs) {
-        TransitSurvey survey = surveysByDomain.get(route.domains[index]);
+        TransitDelivery survey = surveysByDomain.get(route.domains[index]);
         if (survey != null && startNs >= survey.evidenceStartNs) {
             survey.losses.remove(route);
             survey.hasNewFindings |= survey.deliveries.put(route, route.record.getLegIds(index - 1)) == null;
@@ -138,7 +138,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
 
     void applyFindings(long nowNs) {
         for (Child child : children.getAll()) {
-            TransitSurvey survey = surveysByDomain.get(child.number);
+            TransitDelivery survey = surveysByDomain.get(child.number);
             if (survey != null && trust.getLinkFaults().hasFaults()) {
                 removeExplainedLosses(child.number, survey, nowNs);
             }
@@ -160,7 +160,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
     }
 
     /** A port's fault may be found after the loss that it causes. */
-    private void removeExplainedLosses(int domain, TransitSurvey survey, long nowNs) {
+    private void removeExplainedLosses(int domain, TransitDelivery survey, long nowNs) {
         boolean isChanged = survey.losses
                 .entrySet()
                 .removeIf(entry -> trust.getLinkFaults()
@@ -181,7 +181,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
     void advanceSurveys(long nowNs) {
         for (Child child : children.getAll()) {
             int domain = child.number;
-            TransitSurvey survey = surveysByDomain.get(domain);
+            TransitDelivery survey = surveysByDomain.get(domain);
             // A survey that has seen deliveries cannot prove a blackhole that began after them.
             if (survey != null
                     && nowNs - survey.startNs
@@ -191,24 +191,24 @@ final class BlackholeDetector implements RouteChecks.Listener {
             if (survey != null && survey.needsPings(nowNs)) {
                 rounds.requestPing(domain, nowNs);
             }
-            boolean awaitsDelivery = trust.isSilent(domain) && witnessesByDomain.containsKey(domain);
+            boolean awaitsDelivery = trust.isSilent(domain) && referencesByDomain.containsKey(domain);
             if (domainsMissingPackets.get(domain) || awaitsDelivery) {
-                checkWitnesses(domain, nowNs);
+                checkReferences(domain, nowNs);
             }
         }
         domainsMissingPackets.clear();
         domainsWithSilentSentinel.clear();
     }
 
-    private void checkWitnesses(int domain, long nowNs) {
-        TransitSurvey previous = surveysByDomain.get(domain);
+    private void checkReferences(int domain, long nowNs) {
+        TransitDelivery previous = surveysByDomain.get(domain);
 
         boolean isNewSilence =
                 domainsWithSilentSentinel.get(domain) && nowNs - silenceTimesNs.put(domain, nowNs) > MIN_SILENCE_GAP_NS;
         if (previous == null || isNewSilence || nowNs - previous.startNs >= MIN_SURVEY_INTERVAL_NS) {
-            List<CounterAnalysis.Witness> witnesses = witnessesByDomain.getOrDefault(domain, List.of());
-            TransitSurvey survey = new TransitSurvey(
-                    witnesses, previous == null || isNewSilence ? nowNs : previous.evidenceStartNs, nowNs);
+            List<CounterAnalysis.ReferenceRoute> references = referencesByDomain.getOrDefault(domain, List.of());
+            TransitDelivery survey = new TransitDelivery(
+                    references, previous == null || isNewSilence ? nowNs : previous.evidenceStartNs, nowNs);
             if (previous != null) {
                 // The routes that lost packets first have been left since, and cannot testify again.
                 survey.losses.putAll(previous.losses);
@@ -220,11 +220,11 @@ final class BlackholeDetector implements RouteChecks.Listener {
                 }
             }
             surveysByDomain.put(domain, survey);
-            witnesses.forEach(witness -> checks.checkWitness(witness.route(), survey.evidenceStartNs, nowNs));
+            references.forEach(reference -> checks.checkReference(reference.route(), survey.evidenceStartNs, nowNs));
         }
     }
 
-    private void applyFindings(Child child, TransitSurvey survey, long nowNs) {
+    private void applyFindings(Child child, TransitDelivery survey, long nowNs) {
         int domain = child.number;
         if (survey.losses.size() > survey.deliveries.size()) {
             recheckDeliveries(survey, nowNs);
@@ -267,7 +267,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
         }
     }
 
-    private void evacuateDomain(int domain, TransitSurvey survey, FaultHypotheses hypotheses) {
+    private void evacuateDomain(int domain, TransitDelivery survey, FaultHypotheses hypotheses) {
         if (survey.losses.size() > 1 + survey.evacuatedLossCount * 3 / 2) {
             survey.evacuatedLossCount = survey.losses.size();
             impairTransitRoutes(
@@ -279,12 +279,12 @@ final class BlackholeDetector implements RouteChecks.Listener {
     }
 
     /** A blackhole may have reached these routes last. Each stays a delivery until it loses packets or goes out of use. */
-    private void recheckDeliveries(TransitSurvey survey, long nowNs) {
+    private void recheckDeliveries(TransitDelivery survey, long nowNs) {
         survey.deliveries.keySet().removeIf(route -> !route.isInUse());
         for (Route route : survey.deliveries.keySet()) {
             if (!checks.hasActiveCheck(route)) {
                 if (survey.isPresumedToDeliver(route)) {
-                    checks.checkWitness(route, nowNs, nowNs);
+                    checks.checkReference(route, nowNs, nowNs);
                 } else {
                     checks.checkRoute(route, true, nowNs);
                 }
@@ -294,7 +294,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
 
     /** {@code filter} takes a route that crosses {@code domain}, and the domain's index in it. */
     private void impairTransitRoutes(int domain, BiPredicate<Route, Integer> filter) {
-        for (Route route : List.copyOf(routes.getRoutes())) {
+        for (Route route : routes.copyRoutesInDomain(domain)) {
             int index = TransitShutdown.findTransitIndex(route, domain);
             if (index > 0 && filter.test(route, index)) {
                 checks.impairRoute(route, RouteChecks.LOSSY_HEALTH, index, index);

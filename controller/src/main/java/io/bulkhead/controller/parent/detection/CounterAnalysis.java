@@ -5,8 +5,11 @@ import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,11 +28,11 @@ final class CounterAnalysis {
     /** About this many routes through domains without a session are probed in each sweep, since none reports its cuts. */
     private static final int UNREPORTED_PROBES_PER_SWEEP = 3_000;
 
-    /** A carrier's further witnesses have so few packets that they would only delay the verdict. */
-    private static final int MAX_WITNESS_COUNT = 32;
+    /** A carrier's further reference routes have so few packets that they would only delay the verdict. */
+    private static final int MAX_REFERENCE_COUNT = 32;
 
     /** Above the rate of an idle route's probes. */
-    private static final double MIN_WITNESS_PACKETS_PER_SECOND = 0.7;
+    private static final double MIN_REFERENCE_PACKETS_PER_SECOND = 0.7;
 
     /** One batch of input, which the controller's thread fills, and its findings. */
     static final class Batch implements CounterScreen.Listener {
@@ -58,7 +61,7 @@ final class CounterAnalysis {
         final List<Route> idleRoutes = new ArrayList<>();
 
         /** At the end of a sweep: by transit domain, the busiest first. */
-        final Int2ObjectMap<List<Witness>> witnesses = new Int2ObjectLinkedOpenHashMap<>();
+        final Int2ObjectMap<List<ReferenceRoute>> references = new Int2ObjectLinkedOpenHashMap<>();
 
         @Override
         public void onSign(CounterScreen screen, CounterScreen.Sign sign, int fromIndex, int toIndex) {
@@ -71,14 +74,14 @@ final class CounterAnalysis {
 
     record RouteChange(Route route, boolean isAdded) {}
 
-    /** The counts are at most {@code ageNs} older than their round. */
-    record ChildCounters(int domain, RouteCounters counters, long ageNs) {}
+    /** The counts are at most {@code ageNs} older than their round, and came {@code latenessNs} later than this child's usually do. */
+    record ChildCounters(int domain, RouteCounters counters, long ageNs, long latenessNs) {}
 
     /** {@code silentObserverIndex} is that of the first observer that no packet has reached, or -1 if that is unknown. */
     record Progress(Route route, boolean isReached, int silentObserverIndex, long unreachedRound) {}
 
     /** The busiest route that crosses a domain by some port, or between some two neighbours. */
-    record Witness(Route route, float packetsPerSecond) {}
+    record ReferenceRoute(Route route, float packetsPerSecond) {}
 
     private final BoundaryTopology topology;
     private final Int2ObjectMap<CounterScreen> screensByLabel = new Int2ObjectLinkedOpenHashMap<>();
@@ -102,7 +105,7 @@ final class CounterAnalysis {
                 screensByLabel.remove(route.label);
             }
         }
-        batch.counters.forEach(child -> addCounts(batch, child));
+        addCounts(batch);
         batch.anomalies.sort(
                 Comparator.comparingDouble(Anomaly::packetsPerSecond).reversed());
         if (batch.sweepIntervalNs > 0) {
@@ -110,28 +113,28 @@ final class CounterAnalysis {
         }
     }
 
-    /** Each lookup misses the cache. In separate short loops, the processor overlaps those misses. */
-    private void addCounts(Batch batch, ChildCounters child) {
-        int maxCount = child.counters().getRouteLabelsCount();
-        List<CounterScreen> screens = new ArrayList<>(maxCount);
-        int[] exits = new int[maxCount];
-        long[] packetCounts = new long[maxCount];
-        Observers.forEachCounter(topology, child.domain(), child.counters(), (label, exit, packetCount) -> {
-            CounterScreen screen = screensByLabel.get(label);
-            if (screen != null) {
-                exits[screens.size()] = exit;
-                packetCounts[screens.size()] = packetCount;
-                screens.add(screen);
-            }
-        });
-        int[] observerIndexes = new int[screens.size()];
-        for (int index = 0; index < observerIndexes.length; index++) {
-            observerIndexes[index] = screens.get(index).findObserverIndex(exits[index]);
+    /** Visits the counts in the order of their routes, since each visit of another route misses the cache. */
+    private void addCounts(Batch batch) {
+        LongArrayList keys = new LongArrayList(batch.counterCount);
+        IntArrayList exits = new IntArrayList(batch.counterCount);
+        LongArrayList packetCounts = new LongArrayList(batch.counterCount);
+        List<ChildCounters> senders = new ArrayList<>(batch.counterCount);
+        for (ChildCounters child : batch.counters) {
+            Observers.forEachCounter(topology, child.domain(), child.counters(), (label, exit, packetCount) -> {
+                keys.add((long) label << Integer.SIZE | keys.size());
+                exits.add(exit);
+                packetCounts.add(packetCount);
+                senders.add(child);
+            });
         }
-        for (int index = 0; index < observerIndexes.length; index++) {
-            if (observerIndexes[index] >= 0) {
-                screens.get(index).addCount(observerIndexes[index], packetCounts[index], child, batch);
-                addProgress(batch, child, screens.get(index), observerIndexes[index]);
+        LongArrays.radixSort(keys.elements(), 0, keys.size());
+        for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+            CounterScreen screen = screensByLabel.get((int) (keys.getLong(keyIndex) >> Integer.SIZE));
+            int index = (int) keys.getLong(keyIndex);
+            int observerIndex = screen == null ? -1 : screen.findObserverIndex(exits.getInt(index));
+            if (screen != null && observerIndex >= 0) {
+                screen.addCount(observerIndex, packetCounts.getLong(index), senders.get(index), batch);
+                addProgress(batch, senders.get(index), screen, observerIndex);
             }
         }
     }
@@ -167,17 +170,18 @@ final class CounterAnalysis {
                 screen.idleSweepCount = 0;
                 batch.idleRoutes.add(route);
             }
-            if (screen.getPacketsPerSecond() >= MIN_WITNESS_PACKETS_PER_SECOND) {
-                nominateWitness(screen, busiestByKey);
+            if (screen.getPacketsPerSecond() >= MIN_REFERENCE_PACKETS_PER_SECOND) {
+                nominateReference(screen, busiestByKey);
             }
         }
-        busiestByKey.forEach((key, screen) -> batch.witnesses
+        busiestByKey.forEach((key, screen) -> batch.references
                 .computeIfAbsent((int) (key >>> 48), (int domain) -> new ArrayList<>())
-                .add(new Witness(screen.route, screen.getPacketsPerSecond())));
-        batch.witnesses.replaceAll((domain, witnesses) -> witnesses.stream()
+                .add(new ReferenceRoute(screen.route, screen.getPacketsPerSecond())));
+        batch.references.replaceAll((domain, references) -> references.stream()
                 .distinct()
-                .sorted(Comparator.comparingDouble(Witness::packetsPerSecond).reversed())
-                .limit(MAX_WITNESS_COUNT)
+                .sorted(Comparator.comparingDouble(ReferenceRoute::packetsPerSecond)
+                        .reversed())
+                .limit(MAX_REFERENCE_COUNT)
                 .toList());
     }
 
@@ -199,7 +203,7 @@ final class CounterAnalysis {
     }
 
     /** A key has the transit domain in its top 16 bits, then its kind, and then a link or two neighbours. */
-    private void nominateWitness(CounterScreen screen, Long2ObjectMap<CounterScreen> busiestByKey) {
+    private void nominateReference(CounterScreen screen, Long2ObjectMap<CounterScreen> busiestByKey) {
         Route route = screen.route;
         for (int index = 1; index < route.links.length; index++) {
             if (route.domains[index + 1] == topology.getOutsideDomain()) {

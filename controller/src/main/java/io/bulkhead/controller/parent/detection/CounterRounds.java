@@ -5,6 +5,7 @@ import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.protocol.CounterRequest;
 import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.replication.TokenBucket;
@@ -32,6 +33,11 @@ final class CounterRounds {
     private static final long PING_INTERVAL_NS = 100 * Timing.MS;
     private static final long PING_RETRY_NS = 500 * Timing.MS;
     private static final int MAX_PING_COUNT = 64;
+    private static final int DELAY_SMOOTHING_DIVISOR = 8;
+    private static final long DELAY_HALF_LIFE_NS = 5_000 * Timing.MS;
+
+    /** An answer takes no longer on machines with enough CPU time. */
+    private static final long PROMPT_ANSWER_NS = 100 * Timing.MS;
 
     private record Ping(long sentNs, long answeredNs) {}
 
@@ -46,6 +52,20 @@ final class CounterRounds {
 
         /** How many more counters the child may send. Only a request raises it. */
         long counterAllowance;
+
+        /** From the start of a periodic round to its answer. It falls at once, and rises slowly. */
+        long usualDelayNs = Long.MAX_VALUE;
+
+        /** The same, but it rises at once, and halves in {@link #DELAY_HALF_LIFE_NS} from {@link #answeredNs}. */
+        long peakDelayNs;
+
+        long answeredNs = NEVER_NS;
+
+        long getPeakDelayNs(long nowNs) {
+            return answeredNs == NEVER_NS
+                    ? 0
+                    : (long) (peakDelayNs * StrictMath.pow(0.5, (double) (nowNs - answeredNs) / DELAY_HALF_LIFE_NS));
+        }
     }
 
     private final BoundaryTopology topology;
@@ -57,6 +77,7 @@ final class CounterRounds {
     private final long firstRound;
     private long round;
     private long timestampNs = NEVER_NS;
+    private long sharedStallNs;
     private boolean hasRequests;
     private boolean hasPeriodicRequests;
     private boolean isSweepRequested;
@@ -191,6 +212,32 @@ final class CounterRounds {
             state.nextPingNs = startNs + PING_INTERVAL_NS;
         }
         return true;
+    }
+
+    /** Returns by how much the domain's answer to a periodic round, which started at {@code startNs}, is later than usual. */
+    long measureLatenessNs(int domain, long startNs, long nowNs) {
+        ChildState state = states[domain];
+        long delayNs = nowNs - startNs;
+        state.peakDelayNs = Math.max(state.getPeakDelayNs(nowNs), delayNs);
+        state.answeredNs = nowNs;
+        long latenessNs = Math.max(0, delayNs - state.usualDelayNs);
+        state.usualDelayNs = delayNs - latenessNs + latenessNs / DELAY_SMOOTHING_DIVISOR;
+        // A child may hold any report back for this long.
+        return Math.max(0, latenessNs - ParentSession.BACKGROUND_REPORT_INTERVAL_NS);
+    }
+
+    /** Returns for how long the switches of most children have recently stalled, which a minority cannot raise. */
+    long getSharedStallNs() {
+        return sharedStallNs;
+    }
+
+    void measureSharedStall(long nowNs) {
+        long[] delaysNs = Arrays.stream(states)
+                .filter(state -> state.answeredNs != NEVER_NS)
+                .mapToLong(state -> state.getPeakDelayNs(nowNs))
+                .sorted()
+                .toArray();
+        sharedStallNs = delaysNs.length < 2 ? 0 : Math.max(0, delaysNs[(delaysNs.length - 1) / 2] - PROMPT_ANSWER_NS);
     }
 
     /**

@@ -40,7 +40,10 @@ final class CounterScreen {
     /** The directed link that names the observer, or -1 if two observers share it. */
     private static final int EXIT = 5;
 
-    private static final int OBSERVER_SIZE = 6;
+    /** The packets of the time by which the count came later than usual. */
+    private static final int LATE_COUNT = 6;
+
+    private static final int OBSERVER_SIZE = 7;
 
     // The cells of a pair.
     private static final int SAMPLE_COUNT = 0;
@@ -49,7 +52,13 @@ final class CounterScreen {
     /** Until a pair has drifted once, a new maximum counts only if it lasts for two rounds. */
     private static final int HAS_DRIFTED = 3;
 
-    private static final int PAIR_SIZE = 4;
+    /** The largest recent fall of the difference. No loss causes one, so it measures the skew of the reads. */
+    private static final int NOISE = 4;
+
+    private static final int PAIR_SIZE = 5;
+
+    /** A stall's noise must not hide a loss for long. */
+    private static final int NOISE_DECAY_DIVISOR = 16;
 
     private static final double SECOND_NS = 1_000 * Timing.MS;
     private static final long RATE_WINDOW_NS = 1_500 * Timing.MS;
@@ -79,6 +88,7 @@ final class CounterScreen {
     private final long[] cells;
 
     private final int observerCount;
+    private final boolean isInherited;
     private long unratedPacketCount;
     private float packetsPerSecond;
     private boolean hasShownSign;
@@ -90,6 +100,7 @@ final class CounterScreen {
         this.route = route;
         this.packetsPerSecond = packetsPerSecond;
         observerCount = route.domains.length;
+        isInherited = route.isInherited;
         cells = new long[getPair(0, observerCount)];
         for (int index = 0; index < observerCount; index++) {
             cells[index * OBSERVER_SIZE + EXIT] = Observers.findExit(route.links, index);
@@ -158,7 +169,7 @@ final class CounterScreen {
         }
         // A region has no counter for a source outside it.
         unratedPacketCount +=
-                observerIndex == (route.isInherited && cells[ROUND] == 0 ? 1 : 0) && increment > 0 ? increment : 0;
+                observerIndex == (isInherited && cells[ROUND] == 0 ? 1 : 0) && increment > 0 ? increment : 0;
         hasNewArrival |= observerIndex == observerCount - 1 && !isFirst && increment != 0 && packetCount > 0;
         if (increment < 0) {
             loss.resetBaseline();
@@ -167,6 +178,7 @@ final class CounterScreen {
         cells[observer + INCREMENT] = increment;
         cells[observer + ROUND] = round;
         cells[observer + TOLERANCE] = ageNs == 0 ? 0 : 2L + (int) (1.25 * packetsPerSecond * ageNs / SECOND_NS);
+        cells[observer + LATE_COUNT] = (long) Math.ceil(packetsPerSecond * child.latenessNs() / SECOND_NS);
         for (int index = 0; index < observerCount; index++) {
             int fromIndex = Math.min(index, observerIndex);
             int toIndex = Math.max(index, observerIndex);
@@ -188,7 +200,9 @@ final class CounterScreen {
         long difference = cells[upstream + COUNT] - cells[downstream + COUNT];
         long minDifference = difference - cells[downstream + TOLERANCE];
         long maxDifference = difference + cells[upstream + TOLERANCE];
-        long excess = minDifference - cells[pair + MAX_DIFFERENCE];
+        // A late count may have been read that much later, or come from a switch that is as late with its packets.
+        long skewCount = Math.max(cells[upstream + LATE_COUNT], cells[downstream + LATE_COUNT]);
+        long excess = minDifference - skewCount - cells[pair + MAX_DIFFERENCE];
         long lastDifference = cells[pair + LAST_DIFFERENCE];
         cells[pair + LAST_DIFFERENCE] = minDifference;
         if (upstream == 0 && downstream == (observerCount - 1) * OBSERVER_SIZE) {
@@ -199,7 +213,11 @@ final class CounterScreen {
         long sampleCount = ++cells[pair + SAMPLE_COUNT];
         if (sampleCount > 1) {
             burstCount = Math.max(burstCount, Math.min(lastDifference - minDifference, (long) (2 * packetsPerSecond)));
+            long decayedNoise = cells[pair + NOISE] * (NOISE_DECAY_DIVISOR - 1) / NOISE_DECAY_DIVISOR;
+            cells[pair + NOISE] = Math.max(decayedNoise, Math.min(lastDifference - minDifference, burstCount));
         }
+        long noise = cells[pair + NOISE];
+        long expectedMaximum = Math.max(maxDifference, lastDifference) + 2 + noise;
         long minJumpCount =
                 burstCount * 5 / 4 + (packetsPerSecond < MAX_BURST_COUNT ? MAX_BURST_COUNT : Loss.MIN_CONFIRMED_COUNT);
         // The tolerance of a cached count follows a change of the rate only after a sweep.
@@ -215,7 +233,7 @@ final class CounterScreen {
                 : Math.min(minDifference, lastDifference) > cells[pair + MAX_DIFFERENCE] + 1;
         boolean isLasting = lastDifference > cells[pair + MAX_DIFFERENCE] && (isBusy || sentCount == 0 || isGrowing);
         boolean isDrift = sampleCount > 2
-                && excess > 0
+                && excess > noise / 2
                 && (isLasting || cells[pair + HAS_DRIFTED] != 0 || (isBusy && !hasShownSign));
         if (isJump || sampleCount <= 1) {
             cells[pair + MAX_DIFFERENCE] = maxDifference;
@@ -224,9 +242,9 @@ final class CounterScreen {
         } else if (isDrift) {
             cells[pair + MAX_DIFFERENCE] = minDifference;
             cells[pair + HAS_DRIFTED] = 1;
-        } else if (Math.max(maxDifference, lastDifference) + 2 < cells[pair + MAX_DIFFERENCE]) {
+        } else if (expectedMaximum < cells[pair + MAX_DIFFERENCE]) {
             // A maximum from a stall would otherwise hide as many lost packets.
-            cells[pair + MAX_DIFFERENCE] = Math.max(maxDifference, lastDifference) + 2;
+            cells[pair + MAX_DIFFERENCE] = expectedMaximum;
             cells[pair + HAS_DRIFTED] = 0;
         }
         if (!isJump && !isDrift) {

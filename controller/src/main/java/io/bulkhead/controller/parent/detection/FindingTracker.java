@@ -24,6 +24,7 @@ import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FindingTracker {
     private static final long SCAN_INTERVAL_NS = 500 * Timing.MS;
+
+    /** A scan takes about 3 microseconds for each flow, so these keep scans to a tenth of the time, or a third during changes. */
+    private static final long SCAN_INTERVAL_PER_FLOW_NS = 30_000;
+
+    private static final long MIN_SCAN_INTERVAL_PER_FLOW_NS = 10_000;
 
     // Each change can rewrite the record of every flow that crosses the child.
     private static final int CHANGE_BURST_COUNT = 10;
@@ -55,6 +61,8 @@ public final class FindingTracker {
     private final RestoredHealth restoredHealth;
 
     private long nextScanNs;
+    private long earliestScanNs;
+    private BitSet silentDomains = new BitSet();
     private boolean hasSentHello;
 
     /** Until a child has reported, every flow is unknown because of its source, so none needs a scan for its destination. */
@@ -70,6 +78,7 @@ public final class FindingTracker {
         pendingByDomain = new Findings[domainCount];
         changeLimits = new TokenBucket[domainCount];
         nextScanNs = context.getTimeNs();
+        earliestScanNs = nextScanNs;
         Arrays.setAll(changeLimits, unused -> new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS));
     }
 
@@ -106,20 +115,28 @@ public final class FindingTracker {
         for (int domain = 0; domain < pendingByDomain.length; domain++) {
             Findings pending = pendingByDomain[domain];
             if (pending != null && changeLimits[domain].tryAcquire(nowNs)) {
+                boolean isFirst = findingsByDomain[domain] == null;
                 pendingByDomain[domain] = null;
                 findingsByDomain[domain] = new ChildFindings(context.topology(), domain, pending);
                 linkFaults.setFindings(domain, pending, nowNs);
-                nextScanNs = nowNs;
+                // A child's first findings precede the health of its flows.
+                nextScanNs = isFirst && !pending.equals(Findings.getDefaultInstance()) ? nowNs : earliestScanNs;
+                earliestScanNs = nextScanNs;
             }
         }
+        BitSet nowSilent = new BitSet();
+        context.children().getAll().forEach(child -> nowSilent.set(child.number, isSilent(child.number)));
+        nextScanNs = nowSilent.equals(silentDomains) ? nextScanNs : earliestScanNs;
+        silentDomains = nowSilent;
         boolean hasWaitEnded = restoredHealth.isAwaitingChildren()
                 && context.children().getAll().stream()
                         .allMatch(child -> child.hasHadSession() || !child.isFailingOver(nowNs));
         boolean endsRestoration = hasWaitEnded && hasReport;
         if (nowNs - nextScanNs >= 0 || endsRestoration) {
-            nextScanNs = nowNs + SCAN_INTERVAL_NS;
             linkFaults.expireExplanations(nowNs);
             addAffectedFlows();
+            nextScanNs = nowNs + Math.max(SCAN_INTERVAL_NS, affectedFlows.size() * SCAN_INTERVAL_PER_FLOW_NS);
+            earliestScanNs = nowNs + affectedFlows.size() * MIN_SCAN_INTERVAL_PER_FLOW_NS;
             affectedFlows.removeIf(direction -> !submitFindings(direction));
         }
         if (endsRestoration) {
@@ -135,12 +152,17 @@ public final class FindingTracker {
     }
 
     private void addAffectedFlows() {
-        boolean concernsRoutes = !linkFaults.getFindings().isEmpty();
+        BitSet concernedDomains = new BitSet();
+        linkFaults
+                .getFindings()
+                .keySet()
+                .forEach(exit -> concernedDomains.set(context.topology().getFromDomain(exit)));
         for (Child child : context.children().getAll()) {
             ChildFindings findings = findingsByDomain[child.number];
-            concernsRoutes |= isSilent(child.number);
+            if (isSilent(child.number) || (findings != null && findings.concernsRoutes())) {
+                concernedDomains.set(child.number);
+            }
             if (findings != null) {
-                concernsRoutes |= findings.concernsRoutes();
                 for (Flow direction : listCandidateFlows(child, findings)) {
                     if (findings.findHealth(direction, false) != null
                             || hasImpairedFirstLeg(direction, findings)
@@ -150,13 +172,11 @@ public final class FindingTracker {
                 }
             }
         }
-        if (concernsRoutes) {
-            for (Route route : context.routes().getRoutes()) {
-                ChildFindings last = findingsByDomain[route.domains[route.domains.length - 1]];
-                if ((last != null && last.concernsEndpoint(route.record.getEndpoint()))
-                        || combineLegs(route.getSourceDomain(), 0, route.record) != null) {
-                    route.paths.forEach(path -> affectedFlows.add(path.direction));
-                }
+        for (Route route : context.routes().copyRoutesInDomains(concernedDomains)) {
+            ChildFindings last = findingsByDomain[route.domains[route.domains.length - 1]];
+            if ((last != null && last.concernsEndpoint(route.record.getEndpoint()))
+                    || combineLegs(route.getSourceDomain(), 0, route.record) != null) {
+                route.paths.forEach(path -> affectedFlows.add(path.direction));
             }
         }
     }

@@ -18,6 +18,7 @@ import io.bulkhead.controller.parent.update.HealthTracker;
 import io.bulkhead.protocol.ClockMarker;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.ReplicaTime;
+import io.bulkhead.protocol.Report;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.math.RoundingMode;
@@ -70,9 +71,6 @@ public final class LatencyAuditor {
     /** An audit's floor is its lower quartile less this, for the scheduling delays of busy machines, which can last. */
     private static final long FLOOR_TOLERANCE_NS = 10 * Timing.MS;
 
-    /** A domain and a region may each hold the report of a marker back this long, half of which counts as latency. */
-    private static final long REPORT_DELAY_NS = 20 * Timing.MS;
-
     private static final FlowHealth SLOW_HEALTH = FlowHealth.newBuilder()
             .setLevel(FlowHealth.Level.DEGRADED)
             .setCause(FlowHealth.Cause.LATENCY_EXCEEDED)
@@ -124,7 +122,7 @@ public final class LatencyAuditor {
         long sourceMarkerNonce;
         long uncorrectedMarkerNonce;
 
-        /** Of both markers together, on this controller's clock. */
+        /** Of both markers together, on this controller's clock, without the time for which the last report was held back. */
         long markerRoundTripNs;
 
         @Nullable
@@ -146,7 +144,7 @@ public final class LatencyAuditor {
 
         /** Returns a lower bound of the latency if each control connection is as slow in one direction as in the other. */
         long getCompensatedDelayNs(long arrivalNs, long markerNs) {
-            return limitDelay(arrivalNs - markerNs) + markerRoundTripNs / 2 - REPORT_DELAY_NS;
+            return limitDelay(arrivalNs - markerNs) + Math.max(0, markerRoundTripNs) / 2;
         }
     }
 
@@ -194,7 +192,7 @@ public final class LatencyAuditor {
         attribution = new DelayAttribution(trust, children);
         probedNs = environment.getTimeNs();
         passStartNs = probedNs;
-        pass = new AuditPass(List.of(), environment.getRandom());
+        pass = new AuditPass(routes, List.of(), environment.getRandom());
     }
 
     public long getSlowRouteCount() {
@@ -209,7 +207,13 @@ public final class LatencyAuditor {
         }
     }
 
-    public void onMarkerReceived(Child child, long nonce, long childTimeNs, List<ReplicaTime> sentBefore) {
+    public static long getProbeWaitNs(Report report, int index) {
+        return index < report.getProbeWaitsUsCount()
+                ? Integer.toUnsignedLong(report.getProbeWaitsUs(index)) * NS_PER_US
+                : 0;
+    }
+
+    public void onMarkerReceived(Child child, long nonce, long childTimeNs, long waitNs, List<ReplicaTime> sentBefore) {
         Sample sample = samplesByMarker.get(nonce);
         if (sample == null) {
             return;
@@ -233,8 +237,8 @@ public final class LatencyAuditor {
             }
             if (nonce == sample.uncorrectedMarkerNonce || sample.uncorrectedMarkerNonce == 0) {
                 sample.uncorrectedMarkerTimeNs = childTimeNs;
+                sample.markerRoundTripNs = environment.getTimeNs() - sample.startNs - waitNs;
             }
-            sample.markerRoundTripNs = environment.getTimeNs() - sample.startNs;
             completeSample(sample);
         }
     }
@@ -281,7 +285,7 @@ public final class LatencyAuditor {
         audits.values().removeIf(audit -> concludeAudit(audit, nowNs));
         if (pass.isFinished() && nowNs - passStartNs >= MIN_PASS_INTERVAL_NS) {
             passStartNs = nowNs;
-            pass = new AuditPass(routes.getRoutes(), environment.getRandom());
+            pass = new AuditPass(routes, children.getAll(), environment.getRandom());
             waitingRoutes.removeIf(route -> !route.isInUse());
             controlDelaysNsByRoute.keySet().removeIf(route -> !route.isInUse() || !isImpaired(route));
             floorsNsByRoute.keySet().removeIf(route -> !route.isInUse());

@@ -10,6 +10,7 @@ import java.util.function.IntPredicate;
  * @param overtakenCount the missing packets that a probe has overtaken. Each count is a lower bound.
  * @param timedOutCount those, and the ones that have exceeded the short timeout
  * @param overdueCount the overtaken packets, and those that have exceeded the timeout of their class
+ * @param sentCount the packets that were sent in the interval of those counts
  * @param startNs when the counts that prove it began
  * @param endNs when they ended
  */
@@ -20,6 +21,7 @@ record Loss(
         long overtakenCount,
         long timedOutCount,
         long overdueCount,
+        long sentCount,
         long startNs,
         long endNs) {
     static final int MIN_CONFIRMED_COUNT = 3;
@@ -41,6 +43,11 @@ record Loss(
         OVERDUE,
         /** A probe has overtaken them, or every switch on their way has since answered pings with empty queues. */
         PROVEN
+    }
+
+    /** Returns whether at least a quarter of {@link #sentCount} are lost. */
+    boolean isHeavy() {
+        return 4 * getLostCount() >= sentCount;
     }
 
     long getLostCount() {

@@ -113,10 +113,10 @@ public final class LossAttribution implements FailureHandler.LossListener {
     }
 
     @Override
-    public void onProbesLost(Route route, int fromIndex, int toIndex, boolean hasWitness, long nowNs) {
+    public void onProbesLost(Route route, int fromIndex, int toIndex, boolean hasReference, long nowNs) {
         // A first probe has only a short timeout, so the last counter must have been 0 after all earlier domains
         // answered pings.
-        if (hasWitness && route.getUnreachedNs() > route.createdNs) {
+        if (hasReference && route.getUnreachedNs() > route.createdNs) {
             recordLoss(route, fromIndex, toIndex, true, true, nowNs);
         }
     }

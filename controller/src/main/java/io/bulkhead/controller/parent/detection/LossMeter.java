@@ -69,7 +69,8 @@ final class LossMeter {
             return Math.max(timedOutNs, overdueNs);
         }
 
-        Loss createLoss(Loss.Kind kind, Pair pair, LongUnaryOperator countLost, long startNs, long endNs) {
+        Loss createLoss(
+                Loss.Kind kind, Pair pair, LongUnaryOperator countLost, long sentCount, long startNs, long endNs) {
             return new Loss(
                     kind,
                     pair.fromIndex,
@@ -77,6 +78,7 @@ final class LossMeter {
                     countLost.applyAsLong(overtakenNs),
                     countLost.applyAsLong(timedOutNs),
                     countLost.applyAsLong(overdueNs),
+                    sentCount,
                     startNs,
                     endNs);
         }
@@ -115,6 +117,9 @@ final class LossMeter {
         /** How many packets have passed since {@link #maxLowerBound}, less what the losses among them outweigh. */
         long lossFreeCount;
 
+        /** In the present measurement. */
+        boolean hasUpperBound;
+
         boolean hasSettledPackets;
 
         /** The downstream observer counts no data, and lacks more packets than are likely to be in flight. */
@@ -139,6 +144,7 @@ final class LossMeter {
                 firstLostCount = lostCount;
             }
             measuredLostCount = lostCount;
+            hasUpperBound = false;
         }
 
         /** Tells steady loss from a burst sooner than {@link #secondBound} does, if the bounds are loose. */
@@ -184,9 +190,9 @@ final class LossMeter {
         }
     }
 
-    /** Sets how long the route's links and queues may take to deliver a packet. */
-    void setMaxDelayNs(long delayNs) {
-        maxTimeoutNs = Math.max(STALL_TIMEOUT_NS, delayNs);
+    /** Sets how long the route's links and queues may take to deliver a packet, and how much longer its overloaded switches. */
+    void setMaxDelayNs(long delayNs, long overloadNs) {
+        maxTimeoutNs = Math.max(STALL_TIMEOUT_NS, delayNs) + overloadNs;
     }
 
     /** Discards the readings and probes. The bounds stay, so that a slow loss adds up over several measurements. */
@@ -391,7 +397,11 @@ final class LossMeter {
         } else if (received.receivedNs() - MAX_BURST_NS >= pair.firstLossNs) {
             pair.secondBound = Math.min(pair.secondBound, bound);
         }
-        pair.lossFreeCount = bound < pair.maxLowerBound ? pair.maxLowerBound - bound : 0;
+        // A packet between the two readings counts as lost, and a measurement ends on just such a packet.
+        pair.lossFreeCount = Math.max(
+                pair.hasUpperBound ? pair.lossFreeCount : 0,
+                bound < pair.maxLowerBound ? pair.maxLowerBound - bound : 0);
+        pair.hasUpperBound = true;
     }
 
     private @Nullable Loss findSteadyLoss(Pair pair, List<Reading> upstream, Reading received, Timeouts timeouts) {
@@ -426,7 +436,12 @@ final class LossMeter {
             return settled == null ? 0 : countLost(getOffset(settled, received), bound);
         };
         return cutoffs.createLoss(
-                Loss.Kind.STEADY, pair, countLostBefore, pair.boundReading.asOfNs(), sent.receivedNs());
+                Loss.Kind.STEADY,
+                pair,
+                countLostBefore,
+                sent.packetCount() - pair.boundReading.packetCount(),
+                pair.boundReading.asOfNs(),
+                sent.receivedNs());
     }
 
     private @Nullable Loss findTotalLoss(
@@ -466,7 +481,8 @@ final class LossMeter {
         LongUnaryOperator countLostBefore =
                 cutoffNs -> countSent(readings.get(pair.fromIndex), first.receivedNs(), cutoffNs)
                         - (last.packetCount() - first.packetCount());
-        Loss loss = cutoffs.createLoss(kind, pair, countLostBefore, first.receivedNs(), last.asOfNs());
+        long sentCount = countSent(readings.get(pair.fromIndex), first.receivedNs(), cutoffs.getLatestNs());
+        Loss loss = cutoffs.createLoss(kind, pair, countLostBefore, sentCount, first.receivedNs(), last.asOfNs());
         return loss.getLostCount() <= 0 || last.asOfNs() - first.receivedNs() < MIN_SILENCE_NS ? null : loss;
     }
 

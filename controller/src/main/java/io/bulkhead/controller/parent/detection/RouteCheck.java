@@ -41,6 +41,9 @@ final class RouteCheck {
 
     private static final long PARENT_PROBE_FLIGHT_NS = 1_000 * Timing.MS;
 
+    /** Where all switches stall, a packet waits at several in each domain, and a read at only one. */
+    private static final int STALLS_PER_DOMAIN = 2;
+
     private enum Phase {
         IDLE,
         PASSIVE,
@@ -54,6 +57,9 @@ final class RouteCheck {
     final Route route;
     final BitSet domains = new BitSet();
     final LossMeter meter;
+
+    /** A further loss is then taken for a steady one. */
+    boolean hasRecoveredFromOutage;
 
     private final Environment environment;
     private final Children children;
@@ -191,7 +197,7 @@ final class RouteCheck {
         for (int index = 0; index < route.domains.length; index++) {
             if (!answeredObservers.get(index)
                     && !absentObservers.get(index)
-                    && children.findSession(route.domains[index]) != null) {
+                    && !children.getChild(route.domains[index]).isMute()) {
                 return nowNs - firstAnswerNs >= CYCLE_NS;
             }
         }
@@ -204,7 +210,7 @@ final class RouteCheck {
         absentObservers.andNot(answeredObservers);
         answeredObservers.clear();
         hasMissingPackets = false;
-        meter.setMaxDelayNs(getMaxDelayNs());
+        meter.setMaxDelayNs(getMaxDelayNs(), rounds.getSharedStallNs() * STALLS_PER_DOMAIN * route.domains.length);
         // A region cannot probe a route that starts outside it.
         boolean canProbe = children.findSession(route.getSourceDomain()) != null;
         if (canProbe && route.isInherited && route.isImpairedForAllPaths()) {

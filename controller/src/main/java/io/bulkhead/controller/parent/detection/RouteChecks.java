@@ -45,6 +45,10 @@ final class RouteChecks {
     private static final int RECOVERY_COUNT_AFTER_STEADY_LOSS = 512;
 
     private static final int RECOVERY_COUNT_AFTER_TOTAL_LOSS = 16;
+
+    /** A slow flow would need minutes to rule out steady loss. At 25% loss, 1 in 10,000 runs of this many packets loses none. */
+    private static final int RECOVERY_COUNT_AFTER_FIRST_OUTAGE = 32;
+
     private static final long RECHECK_INTERVAL_NS = 2_000 * Timing.MS;
 
     /** A check keeps its bounds this long: at a packet a second, a loss of 1% shows once in 100 s. */
@@ -77,6 +81,9 @@ final class RouteChecks {
         boolean deliversSomePackets;
 
         boolean hasSteadyLoss;
+
+        /** Its first loss was {@linkplain Loss#isHeavy heavy}, and its check has seen no earlier one end. */
+        boolean isFirstOutage;
 
         /** Data in the measurement that found the loss may be from before the loss. */
         boolean hasFirstMeasurementEnded;
@@ -149,8 +156,8 @@ final class RouteChecks {
         }
     }
 
-    /** A domain has few witnesses, and they decide about all its routes, so their checks are active at once. */
-    void checkWitness(Route route, long evidenceStartNs, long nowNs) {
+    /** A domain has few reference routes, and they decide about all its routes, so their checks are active at once. */
+    void checkReference(Route route, long evidenceStartNs, long nowNs) {
         checkRoute(route, true, nowNs);
         RouteCheck check = measuringByLabel.get(route.label);
         if (check != null) {
@@ -262,12 +269,12 @@ final class RouteChecks {
         int[] domains = Observers.listQueueingDomains(children, check.route, fromIndex, toIndex);
         for (int index = domains.length - 1; index >= 0; index--) {
             Child child = children.getChild(domains[index]);
-            if (child.isRegion || child.getSession() == null) {
+            if (child.isRegion || child.isMute()) {
                 timeoutNs = Math.max(timeoutNs, UNPINGED_PACKET_TIMEOUT_NS);
             }
             if (child.number == topology.getOutsideDomain()) {
                 drainedNs = CounterRounds.NEVER_NS;
-            } else if (child.getSession() != null) {
+            } else if (!child.isMute()) {
                 if (!check.meter.hasProbeArrivedSince(nowNs - PACKET_TIMEOUT_NS)) {
                     rounds.requestPing(child.number, nowNs);
                 }
@@ -333,8 +340,10 @@ final class RouteChecks {
         }
         if (loss.isConfirmed()) {
             check.meter.resetLossFreeCounts();
+            boolean isNew = !lossyRoutesByLabel.containsKey(route.label);
             LossyRoute lossy = impairRoute(
                     route, evidence == Evidence.LATE ? LATE_HEALTH : LOSSY_HEALTH, loss.fromIndex(), loss.toIndex());
+            lossy.isFirstOutage |= isNew && loss.isHeavy() && !check.hasRecoveredFromOutage;
             lossy.hasSteadyLoss |= loss.kind() == Loss.Kind.STEADY;
             lossy.deliversSomePackets |= check.meter.losesSomeProbes();
             if (loss.kind() == Loss.Kind.TOTAL && !isExplained) {
@@ -345,7 +354,7 @@ final class RouteChecks {
 
     /** A region's word about its domains must not clear it. */
     private boolean cannotReportCuts(int domain) {
-        return children.findSession(domain) == null && domain != topology.getOutsideDomain();
+        return children.getChild(domain).isMute() && domain != topology.getOutsideDomain();
     }
 
     /** Has the route's flows moved, if they have paths that avoid {@code domains[fromIndex]} to {@code domains[toIndex]}. */
@@ -408,6 +417,7 @@ final class RouteChecks {
         }
         if (hasRecovered(lossy, check.meter)) {
             lossyRoutesByLabel.remove(check.route.label);
+            check.hasRecoveredFromOutage |= lossy.isFirstOutage;
             if (lossy.impairment.equals(check.route.getImpairment())) {
                 failures.clearImpairment(check.route);
             }
@@ -425,6 +435,9 @@ final class RouteChecks {
         int packetCount = lossy.hasSteadyLoss || lossy.deliversSomePackets
                 ? RECOVERY_COUNT_AFTER_STEADY_LOSS
                 : RECOVERY_COUNT_AFTER_TOTAL_LOSS;
-        return meter.isLossFree(fromIndex, toIndex, packetCount);
+        return meter.isLossFree(
+                fromIndex,
+                toIndex,
+                lossy.isFirstOutage ? Math.min(packetCount, RECOVERY_COUNT_AFTER_FIRST_OUTAGE) : packetCount);
     }
 }

@@ -27,7 +27,8 @@ import java.util.stream.IntStream;
  * count as probes do, so it also catches a domain that forwards only probes. Idle routes are given probes to count.
  *
  * <p>Periodic sweeps read all counters, and {@link CounterAnalysis} screens them. {@link RouteChecks} proves or dismisses
- * what that finds, with reads of single routes. No load changes the schedule, and no child's answer waits for another's.
+ * what that finds, with reads of single routes. Only a worker that is a second behind changes the schedule, and no child's
+ * answer waits for another's.
  */
 public final class RouteMonitor implements RouteTable.Listener {
     /** For sentinels, for routes that await their first probe, and for the sweeps of a small network. */
@@ -41,8 +42,8 @@ public final class RouteMonitor implements RouteTable.Listener {
     /** A batch of at most this many counters takes less time than its handover to a worker. */
     private static final int MAX_INLINE_COUNTER_COUNT = 2_000;
 
-    /** The sweep's answers come in over several steps. */
-    private static final long WORKER_INTERVAL_NS = 40 * Timing.MS;
+    /** The sweep's answers come in over several steps, and are cheaper to screen together. */
+    private static final long WORKER_DELAY_NS = 40 * Timing.MS;
 
     /** A route's first probes may race its installation. */
     private static final int MIN_UNANSWERED_PROBE_COUNT = 3;
@@ -65,6 +66,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     private final Sentinels sentinels;
     private final ReportedImpairments reportedImpairments;
     private final DisputedFailures disputes;
+    private final TransitProbes transitProbes;
     private final List<Route> unverifiedRoutes = new ArrayList<>();
 
     /** By directed link: the latest poll at which a route awaited a probe that the link's port could not send. */
@@ -79,7 +81,9 @@ public final class RouteMonitor implements RouteTable.Listener {
     private long sentinelsPolledNs;
     private long sweepStartNs;
     private long sweepEndNs;
-    private long workerStartNs;
+
+    /** When the open batch last needed no worker. */
+    private long smallBatchNs;
 
     public RouteMonitor(
             Environment environment,
@@ -112,11 +116,12 @@ public final class RouteMonitor implements RouteTable.Listener {
                 (screen, sign, fromIndex, toIndex) -> blackholes.onSign(screen.route, sign, fromIndex, toIndex));
         reportedImpairments = new ReportedImpairments(failures);
         disputes = new DisputedFailures(environment, children, trust, failures);
+        transitProbes = new TransitProbes(environment, children, routes, checks);
         polledNs = nowNs;
         sentinelsPolledNs = nowNs;
         sweepStartNs = nowNs;
         sweepEndNs = nowNs;
-        workerStartNs = nowNs;
+        smallBatchNs = nowNs;
     }
 
     /** Requires the routes' findings to be restored. */
@@ -174,6 +179,11 @@ public final class RouteMonitor implements RouteTable.Listener {
         return !disputes.disputeFailure(route, nowNs);
     }
 
+    /** Looks for the cuts that {@code child} does not report. */
+    public void probeRoutesThrough(Child child, long nowNs) {
+        transitProbes.probeRoutesThrough(child, nowNs);
+    }
+
     public void onSecretProbeReceived(Child child, long nonce, long nowNs) {
         checks.onProbeReceived(child, nonce, nowNs);
     }
@@ -181,6 +191,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     public void handleReport(Child child, Report report, long nowNs) {
         for (int index = 0; index < report.getReceivedProbesCount(); index++) {
             disputes.onProbeReceived(child, report.getReceivedProbes(index));
+            transitProbes.onProbeReceived(report.getReceivedProbes(index));
         }
 
         for (ImpairedRoute impaired : report.getImpairedRoutesList()) {
@@ -203,8 +214,8 @@ public final class RouteMonitor implements RouteTable.Listener {
         long asOfNs = Math.min(startNs, rounds.getStartNs(counters.getAsOfRound()));
         checks.onCounters(child, counters, asOfNs, nowNs);
         if (asOfNs != CounterRounds.NEVER_NS && rounds.isPeriodic(counters.getRound())) {
-            CounterAnalysis.ChildCounters dated =
-                    new CounterAnalysis.ChildCounters(child.number, counters, startNs - asOfNs);
+            CounterAnalysis.ChildCounters dated = new CounterAnalysis.ChildCounters(
+                    child.number, counters, startNs - asOfNs, rounds.measureLatenessNs(child.number, startNs, nowNs));
             sentinels.screenCounters(dated);
             batch.counters.add(dated);
             batch.counterCount += counters.getRouteLabelsCount();
@@ -244,6 +255,7 @@ public final class RouteMonitor implements RouteTable.Listener {
             disputes.endOverdueDisputes(nowNs);
         }
         analyzeCounters(nowNs);
+        transitProbes.checkSilentRoutes(nowNs);
         checks.advanceChecks(blackholes, nowNs);
         checks.applyFindings(nowNs);
         blackholes.applyFindings(nowNs);
@@ -266,11 +278,11 @@ public final class RouteMonitor implements RouteTable.Listener {
 
     private void pollSentinels(long nowNs) {
         sentinelsPolledNs = nowNs;
-        sentinels.pollCounters(blackholes.getWitnessLists());
+        sentinels.pollCounters(blackholes.getReferenceLists());
     }
 
     private void pollCounters(long sweepDelayNs, long nowNs) {
-
+        rounds.measureSharedStall(nowNs);
         if (isSweepOpen) {
             isSweepOpen = false;
             batch.sweepIntervalNs += nowNs - sweepEndNs;
@@ -279,7 +291,11 @@ public final class RouteMonitor implements RouteTable.Listener {
             children.getAll()
                     .forEach(child -> batch.unreachableDomains.set(child.number, child.hasUnreachableDomain()));
         }
+        // Otherwise each batch would be larger than the last, once the worker needs longer for a sweep than its
+        // interval.
+        boolean isWorkerBehind = isAnalyzing && batch.sweepIntervalNs >= MAX_SWEEP_INTERVAL_NS;
         if (routeCount > 0
+                && !isWorkerBehind
                 && nowNs - sweepStartNs - sweepDelayNs
                         >= Math.min(
                                 MAX_SWEEP_INTERVAL_NS,
@@ -303,7 +319,7 @@ public final class RouteMonitor implements RouteTable.Listener {
         }
     }
 
-    /** A ping costs each switch two messages, so a new route gets none until a domain has witnessed its probes. */
+    /** A ping costs each switch two messages, so a new route gets none until a domain has observed its probes. */
     private void requestPings(Route route, long nowNs) {
         if (route.isVerified() || route.getSilentObserverIndex() > 1) {
             streamSendingDomains(route).forEach(domain -> rounds.requestPing(domain, nowNs));
@@ -319,7 +335,8 @@ public final class RouteMonitor implements RouteTable.Listener {
     private void analyzeCounters(long nowNs) {
         int itemCount = batch.counterCount + batch.routeChanges.size();
         boolean isInline = itemCount <= MAX_INLINE_COUNTER_COUNT;
-        if (isAnalyzing || itemCount == 0 || (!isInline && nowNs - workerStartNs < WORKER_INTERVAL_NS)) {
+        smallBatchNs = isInline ? nowNs : smallBatchNs;
+        if (isAnalyzing || itemCount == 0 || (!isInline && nowNs - smallBatchNs < WORKER_DELAY_NS)) {
             return;
         }
         CounterAnalysis.Batch closed = batch;
@@ -329,7 +346,7 @@ public final class RouteMonitor implements RouteTable.Listener {
             applyFindings(closed);
         } else {
             isAnalyzing = true;
-            workerStartNs = nowNs;
+            smallBatchNs = nowNs;
             environment.runOnWorker(() -> analysis.analyzeBatch(closed), () -> applyFindings(closed));
         }
     }
@@ -388,7 +405,7 @@ public final class RouteMonitor implements RouteTable.Listener {
         closed.lossesPpm.forEach((route, lossPpm) -> health.setMeasurement(
                 route, route.getMeasurement().toBuilder().setLossPpm(lossPpm).build(), route.isUnobserved()));
         if (closed.sweepIntervalNs > 0) {
-            blackholes.setWitnesses(closed.witnesses);
+            blackholes.setReferences(closed.references);
         }
         for (Route route : closed.idleRoutes) {
             Session source = children.findSession(route.getSourceDomain());

@@ -28,22 +28,22 @@ final class Sentinels {
         this.listener = listener;
     }
 
-    /** Each of {@code witnessLists} has the witnesses of one domain, the busiest first. */
-    void pollCounters(Collection<List<CounterAnalysis.Witness>> witnessLists) {
+    /** Each of {@code referenceLists} has the reference routes of one domain, the busiest first. */
+    void pollCounters(Collection<List<CounterAnalysis.ReferenceRoute>> referenceLists) {
         Int2ObjectMap<CounterScreen> previousScreens = screensByLabel;
         screensByLabel = new Int2ObjectOpenHashMap<>(previousScreens.size(), LOAD_FACTOR);
-        for (List<CounterAnalysis.Witness> witnesses : witnessLists) {
-            witnesses.stream()
-                    .filter(witness -> witness.route().isInUse())
+        for (List<CounterAnalysis.ReferenceRoute> references : referenceLists) {
+            references.stream()
+                    .filter(reference -> reference.route().isInUse())
                     .limit(ROUTES_PER_DOMAIN)
-                    .forEach(witness -> {
-                        Route route = witness.route();
+                    .forEach(reference -> {
+                        Route route = reference.route();
                         CounterScreen screen = previousScreens.get(route.label);
                         screensByLabel.put(
                                 route.label,
                                 screen != null && screen.route == route
                                         ? screen
-                                        : new CounterScreen(route, witness.packetsPerSecond()));
+                                        : new CounterScreen(route, reference.packetsPerSecond()));
                         rounds.requestCounters(route, false);
                     });
         }

@@ -21,7 +21,7 @@ final class TransitShutdown {
     private final FailureHandler failures;
     private final BitSet blackholes = new BitSet();
 
-    /** All routes at an exclusion, and then those that updates add which were under way. */
+    /** The domain's routes at an exclusion, and then those that updates add which were under way. */
     private final List<Route> unscreenedRoutes = new ArrayList<>();
 
     private final List<Route> announcedRoutes = new ArrayList<>();
@@ -57,7 +57,7 @@ final class TransitShutdown {
     void addBlackhole(int domain, long nowNs) {
         excludedNs = nowNs;
         blackholes.set(domain);
-        unscreenedRoutes.addAll(routes.getRoutes());
+        unscreenedRoutes.addAll(routes.copyRoutesInDomain(domain));
     }
 
     void onRouteAdded(Route route) {

@@ -14,6 +14,7 @@ import io.bulkhead.protocol.Inspection;
 import io.bulkhead.protocol.InspectionReply;
 import io.bulkhead.protocol.LegProperties;
 import io.bulkhead.protocol.LegQuery;
+import io.bulkhead.protocol.Overbooking;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -54,6 +55,7 @@ final class InspectionRounds {
             List<InspectedPart> parts,
             Map<Integer, ChildQuery> queries,
             long startNs,
+            boolean reportsUnsettled,
             Consumer<List<LegProperties>> onResult) {
         boolean isAnswered() {
             return queries.values().stream().allMatch(query -> query.reply != null);
@@ -74,8 +76,8 @@ final class InspectionRounds {
     }
 
     /** The results are parallel to {@code parts}. They omit the legs of a child that is absent or late, so they are lower bounds. */
-    void inspectParts(List<InspectedPart> parts, Consumer<List<LegProperties>> onResult) {
-        Round round = new Round(parts, new TreeMap<>(), parent.getTimeNs(), onResult);
+    void inspectParts(List<InspectedPart> parts, boolean reportsUnsettled, Consumer<List<LegProperties>> onResult) {
+        Round round = new Round(parts, new TreeMap<>(), parent.getTimeNs(), reportsUnsettled, onResult);
         for (InspectedPart part : parts) {
             for (PathPart.Visit visit : part.listVisits(topology)) {
                 ChildQuery query = round.queries().computeIfAbsent(visit.domain(), unused -> new ChildQuery());
@@ -132,7 +134,7 @@ final class InspectionRounds {
     private void finishRound(Round round) {
         round.queries().forEach((domain, query) -> {
             if (query.reply == null || query.reply.stream().anyMatch(leg -> leg.getBottlenecksCount() > 0)) {
-                onUnsettled.accept(domain);
+                reportUnsettled(round, domain);
             }
         });
         round.onResult()
@@ -141,15 +143,24 @@ final class InspectionRounds {
                         .toList());
     }
 
+    private void reportUnsettled(Round round, int domain) {
+        if (round.reportsUnsettled()) {
+            onUnsettled.accept(domain);
+        }
+    }
+
     private LegProperties joinLegs(Round round, InspectedPart part) {
         LegProperties.Builder joined = LegProperties.newBuilder().setIsInvalid(part.overlapsPartners(topology));
         IntSet srlgs = new IntAVLTreeSet();
         long latencyUs = 0;
-        for (PathPart.Visit visit : part.listVisits(topology)) {
+        List<PathPart.Visit> visits = part.listVisits(topology);
+        joined.setIsComplete(!visits.isEmpty());
+        for (PathPart.Visit visit : visits) {
             LegProperties leg =
                     Objects.requireNonNull(round.queries().get(visit.domain())).getProperties(visit.leg());
             joined.setIsInvalid(joined.getIsInvalid() || leg.getIsInvalid());
-            latencyUs += Integer.toUnsignedLong(leg.getLatencyUs());
+            joined.setIsComplete(joined.getIsComplete() && leg.getIsComplete());
+            latencyUs += Math.max(Integer.toUnsignedLong(leg.getLatencyUs()), findFloorUs(part, visit));
             topology.listDomainIds(visit.domain()).stream()
                     .filter(id -> !topology.isRegion(visit.domain())
                             || leg.getDomainsList().contains(id))
@@ -167,14 +178,22 @@ final class InspectionRounds {
                 joined.addBottlenecks(
                         createBottleneck(visit.domain(), bottleneck.getId(), bottleneck.getAvailableKbps()));
             }
+            for (Overbooking overbooking : Iterables.limit(leg.getOverbookingsList(), MAX_BOTTLENECKS_PER_LEG)) {
+                addOverbooking(joined, visit.domain(), overbooking.getId(), overbooking.getExcessKbps());
+            }
             int link = visit.link();
             if (link != PathPart.NO_LINK && !topology.isOuterLink(link >> 1)) {
                 latencyUs += topology.getLatencyUs(link);
                 srlgs.addAll(topology.getLink(link >> 1).getSharedSrlgsList());
+                addOverbooking(
+                        joined,
+                        BoundaryTopology.NO_DOMAIN,
+                        link,
+                        -parent.ledger().getResidualsKbps()[link]);
                 long toleratedKbps = LinkCapacities.getToleratedKbps(topology.getLink(link >> 1));
                 if (parent.ledger().getReservedKbps(link) > toleratedKbps) {
                     // Only a pass over one of the link's ends has all its paths.
-                    onUnsettled.accept(visit.domain());
+                    reportUnsettled(round, visit.domain());
                     joined.addBottlenecks(createBottleneck(BoundaryTopology.NO_DOMAIN, link, toleratedKbps));
                 }
             }
@@ -184,15 +203,30 @@ final class InspectionRounds {
                 .build();
     }
 
-    /** The ID depends on {@code domain}, so that no child can name another's bottleneck. */
+    /** A transit leg counts as no faster than its domain's contract, as in a negotiation. */
+    private int findFloorUs(InspectedPart part, PathPart.Visit visit) {
+        List<Integer> links = part.part().record().getRoute().getLinksList();
+        int nextIndex = links.indexOf(visit.link()) + 1;
+        return nextIndex == 0 || nextIndex == links.size()
+                ? 0
+                : topology.getContract(visit.domain())
+                        .getFloorUs(topology.exitIndexes[visit.link() ^ 1], topology.exitIndexes[links.get(nextIndex)]);
+    }
+
+    private static void addOverbooking(LegProperties.Builder joined, int domain, long id, long excessKbps) {
+        if (excessKbps > 0) {
+            joined.addOverbookingsBuilder().setId(scopeId(domain, id)).setExcessKbps(excessKbps);
+        }
+    }
+
+    /** The result depends on {@code domain}, so that no child can name another's link. */
+    private static long scopeId(int domain, long id) {
+        return Hashing.sha256().newHasher().putInt(domain).putLong(id).hash().asLong();
+    }
+
     private static Bottleneck createBottleneck(int domain, long id, long availableKbps) {
         return Bottleneck.newBuilder()
-                .setId(Hashing.sha256()
-                        .newHasher()
-                        .putInt(domain)
-                        .putLong(id)
-                        .hash()
-                        .asLong())
+                .setId(scopeId(domain, id))
                 .setAvailableKbps(Math.max(0, availableKbps))
                 .build();
     }

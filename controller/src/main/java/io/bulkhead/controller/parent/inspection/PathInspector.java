@@ -38,6 +38,9 @@ public final class PathInspector {
     private static final int MAX_FLOWS_PER_TICK = 4_000;
     private static final long MIN_PASS_INTERVAL_NS = 250 * Timing.MS;
 
+    /** A liar can keep the parent busy. Passes wait again only after it has been idle for as long. An overload of the parent extends it. */
+    private static final long MAX_YIELD_NS = 6_000 * Timing.MS;
+
     private static final class Pass {
         final BitSet domains;
         final ArrayDeque<Child> remainingSources;
@@ -79,6 +82,9 @@ public final class PathInspector {
     private long nextPassNs = Long.MIN_VALUE;
     private long lastSessionNs;
     private long passCount;
+    private long busyNs = Long.MIN_VALUE;
+    private long yieldStartNs = Long.MIN_VALUE;
+    private long releasedNs = Long.MIN_VALUE;
     private BottleneckLoads lastLoads = new BottleneckLoads();
 
     public PathInspector(ParentContext parent, UpdateEngine engine) {
@@ -100,6 +106,7 @@ public final class PathInspector {
     public void onSessionOpened(Child child) {
         lastSessionNs = parent.getTimeNs();
         schedulePass(child.number, releasedDomains.get(child.number) ? 0 : ROUTINE_DELAY_NS);
+        releasedNs = releasedDomains.get(child.number) ? lastSessionNs : releasedNs;
         releasedDomains.clear(child.number);
     }
 
@@ -114,11 +121,17 @@ public final class PathInspector {
         dueTimesNs[domain] = Math.min(dueTimesNs[domain], parent.getTimeNs() + delayNs);
     }
 
+    /** The results are parallel to {@code parts}, which may be held or in use. A bottleneck among them starts no pass. */
+    public void inspectParts(List<InspectedPart> parts, Consumer<List<LegProperties>> onResult) {
+        rounds.inspectParts(parts, false, onResult);
+    }
+
     /** Inspects the legs of a region's parent. The capacity of a bottleneck is what the region's own paths leave. */
     public void inspectInheritedLegs(List<InspectedPart> parts, Consumer<List<LegProperties>> onResult) {
         Long2LongMap ownLoadsKbps = new Long2LongOpenHashMap();
         rounds.inspectParts(
                 parts,
+                true,
                 legs -> onResult.accept(legs.stream()
                         .map(leg -> subtractOwnLoads(leg, ownLoadsKbps))
                         .toList()));
@@ -134,8 +147,23 @@ public final class PathInspector {
         return reduced.build();
     }
 
+    /** A pass costs about as much as the repairs of a cut. A released child's does not wait, since its legs are likely false. */
+    private boolean yieldsToRepairs(long nowNs) {
+        if (engine.getQueuedCount() + engine.getUpdateCount()
+                > parent.getSettings().busyUpdateCount()) {
+            yieldStartNs = busyNs < nowNs - MAX_YIELD_NS ? nowNs : yieldStartNs;
+            busyNs = nowNs;
+        }
+        return busyNs > nowNs - parent.getSettings().deadlineNs()
+                && yieldStartNs > parent.deadlines().findStartNs(MAX_YIELD_NS)
+                && releasedNs < nowNs - MAX_YIELD_NS;
+    }
+
     public void runTick(long nowNs) {
         rounds.expireRounds(nowNs);
+        if (yieldsToRepairs(nowNs)) {
+            return;
+        }
         if (pass == null && nowNs >= nextPassNs) {
             pass = startPassIfDue(nowNs);
         }
@@ -160,7 +188,17 @@ public final class PathInspector {
                 nextPassNs = nowNs + MIN_PASS_INTERVAL_NS;
             }
         }
-        return domains.isEmpty() ? null : new Pass(domains, parent.children().getAll());
+        return domains.isEmpty() ? null : new Pass(domains, listSources(domains));
+    }
+
+    /** Returns the children in which a path through {@code domains} starts. */
+    private List<Child> listSources(BitSet domains) {
+        List<Child> children = parent.children().getAll();
+        BitSet sources = (BitSet) domains.clone();
+        if (domains.cardinality() < children.size()) {
+            parent.routes().copyRoutesInDomains(domains).forEach(route -> sources.set(route.getSourceDomain()));
+        }
+        return children.stream().filter(child -> sources.get(child.number)).toList();
     }
 
     private void inspectNextPaths(Pass current) {
@@ -195,6 +233,7 @@ public final class PathInspector {
                 IntStream.range(0, paths.size())
                         .mapToObj(index -> InspectedPart.of(paths.get(index), partners.get(index)))
                         .toList(),
+                true,
                 results -> applyResults(current, paths, partners, results));
     }
 

@@ -138,7 +138,7 @@ final class DryRuns implements Allocator.Listener<DryRuns.DryRun> {
             int lateDomain = run.findOutstandingDomain(domain ->
                     nowNs - run.getRoundStartNs() > parent.getSettings().endpointTimeoutNs());
             if (lateDomain >= 0) {
-                blameDomain(run, lateDomain, "does not answer in time");
+                refuseAsUnavailable(run, lateDomain, "does not answer in time");
             }
         }
         allocator.advanceDemands(parent.network()::getView, 0, nowNs);
@@ -152,7 +152,7 @@ final class DryRuns implements Allocator.Listener<DryRuns.DryRun> {
     @Override
     public void onFinished(DryRun run, Step step, long nowNs) {
         if (step instanceof Step.Invalid invalid) {
-            blameDomain(run, invalid.domain(), "gave an invalid answer");
+            refuseAsUnavailable(run, invalid.domain(), "gave an invalid answer");
         } else if (step instanceof Step.Refused && run.avoidsFaultyLinks) {
             run.avoidsFaultyLinks = false;
             beginNegotiation(run);
@@ -179,7 +179,7 @@ final class DryRuns implements Allocator.Listener<DryRuns.DryRun> {
         }
     }
 
-    private void blameDomain(DryRun run, int domain, String problem) {
+    private void refuseAsUnavailable(DryRun run, int domain, String problem) {
         Refusal.Builder refusal = Refusal.newBuilder()
                 .setReason(RefusalReason.DOMAIN_UNAVAILABLE)
                 .setDetail("domain " + parent.children().getChild(domain).id + " " + problem);

@@ -6,8 +6,8 @@ import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.MigrationScheduler;
 import io.bulkhead.controller.parent.update.Move;
-import io.bulkhead.controller.parent.update.Mover;
 import io.bulkhead.controller.parent.update.StateRecovery;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
@@ -44,7 +44,7 @@ final class Evacuator {
     private final RouteTable routes;
     private final Children children;
     private final DrainTable drains;
-    private final Mover mover;
+    private final MigrationScheduler migrations;
     private final StateRecovery recovery;
     private final ArrayDeque<Flow> candidates = new ArrayDeque<>();
     private final Map<Flow, Failure> failures = new HashMap<>();
@@ -58,14 +58,14 @@ final class Evacuator {
             RouteTable routes,
             Children children,
             DrainTable drains,
-            Mover mover,
+            MigrationScheduler migrations,
             StateRecovery recovery,
             long nowNs) {
         this.topology = topology;
         this.routes = routes;
         this.children = children;
         this.drains = drains;
-        this.mover = mover;
+        this.migrations = migrations;
         this.recovery = recovery;
         nextScanNs = nowNs;
     }
@@ -78,7 +78,7 @@ final class Evacuator {
     }
 
     void startMoves(long nowNs) {
-        if (candidates.isEmpty() && nowNs >= nextScanNs && mover.canStartMove()) {
+        if (candidates.isEmpty() && nowNs >= nextScanNs && migrations.canStartMove()) {
             nextScanNs = nowNs + SCAN_INTERVAL_NS;
             drains.sendSharedSrlgs();
             Set<Flow> found = drains.getSelection().findFlows(routes, children);
@@ -91,17 +91,18 @@ final class Evacuator {
             }
             candidates.addAll(found);
         }
-        while (!candidates.isEmpty() && mover.canStartMove()) {
+        while (!candidates.isEmpty() && migrations.canStartMove()) {
             Flow flow = candidates.remove();
             Failure failure = failures.get(flow);
-            if (shouldActivateStandby(flow) && Mover.isIdle(flow)) {
-                mover.activateStandby(flow);
+            if (shouldActivateStandby(flow) && MigrationScheduler.isIdle(flow)) {
+                migrations.activateStandby(flow);
             } else if ((failure == null || nowNs >= failure.retryAtNs())
-                    && Mover.isMovable(flow)
+                    && MigrationScheduler.isMovable(flow)
                     && flow.isAligned()
                     && !flow.getSpec().getPinned()
                     && drains.getSelection().isCrossedByAny(flow.getPaths())) {
-                mover.startMove(drains.getSelection().createEvacuation(flow), nowNs, move -> recordResult(move, nowNs));
+                migrations.startMove(
+                        drains.getSelection().createEvacuation(flow), nowNs, move -> recordResult(move, nowNs));
             }
         }
     }

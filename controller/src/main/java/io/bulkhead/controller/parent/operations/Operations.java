@@ -13,11 +13,12 @@ import io.bulkhead.controller.parent.contingency.RiskReports;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.RouteTable;
-import io.bulkhead.controller.parent.update.Mover;
+import io.bulkhead.controller.parent.update.MigrationScheduler;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.Decision;
 import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.DrainedLegs;
@@ -64,8 +65,9 @@ public final class Operations {
     private final UpdateEngine engine;
     private final RequestHandler requests;
     private final DrainTable drains;
-    private final Mover mover;
+    private final MigrationScheduler migrations;
     private final Evacuator evacuator;
+    private final Baselines baselines;
     private final Reoptimizer reoptimizer;
     private final DryRuns dryRuns;
     private final FlowProber prober;
@@ -95,9 +97,11 @@ public final class Operations {
         this.engine = engine;
         this.requests = requests;
         drains = new DrainTable(topology, store, context.batch(), children, network);
-        mover = engine.mover;
-        evacuator = new Evacuator(topology, routes, children, drains, mover, engine.recovery, environment.getTimeNs());
-        reoptimizer = new Reoptimizer(context.batch(), flows, children, drains, mover, environment::getTimeNs);
+        migrations = engine.migrations;
+        evacuator =
+                new Evacuator(topology, routes, children, drains, migrations, engine.recovery, environment.getTimeNs());
+        baselines = new Baselines(context);
+        reoptimizer = new Reoptimizer(context, drains, baselines, migrations);
         dryRuns = new DryRuns(context, this::getAvoidedDomains);
         prober = new FlowProber(environment, children);
         regionQueries = new RegionQueries(environment, topology, children);
@@ -126,12 +130,22 @@ public final class Operations {
 
     /** The flows must have been restored. */
     public void restoreReoptimization(StoreContents store) {
+        if (!isRegion()) {
+            baselines.start(store);
+        }
         reoptimizer.restoreCheckpoint(store);
+    }
+
+    public List<Alarm> listAlarms() {
+        return baselines.listAlarms();
     }
 
     /** Runs every 25 ms, before the reconciler. Drains take precedence over reoptimization. */
     public void runTick(boolean isWarmingUp, long nowNs) {
-        mover.beginTick(nowNs);
+        migrations.beginTick(nowNs);
+        boolean isRepairing =
+                migrations.isBusy() || engine.isRepairing(nowNs) || engine.failures.hasRecentFailure(nowNs);
+        baselines.runTick(isWarmingUp || isRepairing, nowNs);
         evacuator.startMoves(nowNs);
         if (!isWarmingUp) {
             reoptimizer.startMoves(nowNs);
@@ -165,7 +179,10 @@ public final class Operations {
             case SET_INTERIOR_DRAIN -> setInteriorDrain(command.getSetInteriorDrain());
             case SWITCH_OVER ->
                 Switchovers.switchOver(
-                        command.getSwitchOver(), flows.findById(command.getSwitchOver()), mover, drains.getSelection());
+                        command.getSwitchOver(),
+                        flows.findById(command.getSwitchOver()),
+                        migrations,
+                        drains.getSelection());
             case BODY_NOT_SET -> RequestHandler.buildError(Outcome.Code.INVALID, "command", "", "is not supported");
         };
     }
@@ -335,7 +352,7 @@ public final class Operations {
                                                 .setCut(assessment.toBuilder().addAllUntracedDomains(untracedIds)))));
         return isStarted
                 ? Outcome.getDefaultInstance()
-                : buildOverloadError(RiskReports.MAX_TRIAL_COUNT + " assessments of cuts");
+                : buildOverloadError(RiskReports.MAX_WHAT_IF_COUNT + " assessments of cuts");
     }
 
     /** A shared SRLG may have links inside any child. An assessment leaves out those of a child without a session. */

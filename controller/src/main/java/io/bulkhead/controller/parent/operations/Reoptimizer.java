@@ -6,13 +6,14 @@ import com.google.protobuf.ByteString;
 import io.bulkhead.controller.parent.api.RequestHandler;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.MigrationScheduler;
 import io.bulkhead.controller.parent.update.Move;
-import io.bulkhead.controller.parent.update.Mover;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.Outcome;
@@ -31,8 +32,16 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Searches again for the flows that an operator names. The next leader continues from the last checkpoint. */
+/**
+ * Searches again for the flows that an operator names. The next leader continues from the last checkpoint. While flows are
+ * {@linkplain Baselines blocked}, a request for all flows begins with the {@link Unblocker}, and is repeated.
+ */
 final class Reoptimizer {
+    /** How long the refused flows get for taking the capacity that a pass has freed. */
+    static final long SETTLING_NS = 2_000 * Timing.MS;
+
+    private static final int MAX_REPEAT_COUNT = 3;
+
     /** A flow that is examined twice has no shorter path the second time. */
     private static final long CHECKPOINT_INTERVAL_NS = 1_000 * Timing.MS;
 
@@ -44,13 +53,17 @@ final class Reoptimizer {
 
     private static final long RETRY_DELAY_NS = 2_000 * Timing.MS;
 
+    private static final long NEVER = Long.MIN_VALUE;
+
     private record Attempt(Flow flow, boolean isNamed, int number) {}
 
     private final LogBatch batch;
     private final FlowTable flows;
     private final Children children;
     private final DrainTable drains;
-    private final Mover mover;
+    private final MigrationScheduler migrations;
+    private final Baselines baselines;
+    private final Unblocker unblocker;
     private final ObjectLinkedOpenHashSet<Flow> namedFlows = new ObjectLinkedOpenHashSet<>();
 
     /** In the order of their keys, so that a checkpoint needs only a range. */
@@ -63,20 +76,25 @@ final class Reoptimizer {
     private final ArrayDeque<Attempt> dueRetries = new ArrayDeque<>();
     private final LongSupplier clock;
     private long resumeDeadlineNs = Long.MIN_VALUE;
+    private int remainingRepeatCount;
+
+    /** When the present pass over all flows has last shortened one, or {@link #NEVER}. */
+    private long shortenedNs = NEVER;
 
     private final ReoptimizationProgress.Builder progress = ReoptimizationProgress.newBuilder();
     private boolean isCheckpointStale;
     private long checkpointNs;
 
-    Reoptimizer(
-            LogBatch batch, FlowTable flows, Children children, DrainTable drains, Mover mover, LongSupplier clock) {
-        this.batch = batch;
-        this.clock = clock;
+    Reoptimizer(ParentContext context, DrainTable drains, Baselines baselines, MigrationScheduler migrations) {
+        batch = context.batch();
+        clock = context::getTimeNs;
         checkpointNs = clock.getAsLong();
-        this.flows = flows;
-        this.children = children;
+        flows = context.flows();
+        children = context.children();
         this.drains = drains;
-        this.mover = mover;
+        this.baselines = baselines;
+        this.migrations = migrations;
+        unblocker = new Unblocker(context, baselines, migrations, this::countMove);
     }
 
     /** The flows must have been restored. */
@@ -93,7 +111,12 @@ final class Reoptimizer {
                 queueFlows(flow -> activeKeys.contains(flow.key)
                         || (flow.key >= stored.getFirstQueuedKey() && flow.key <= stored.getLastQueuedKey()));
             }
-            if (getProgress().getRemainingCount() > 0) {
+            if (stored.getReturnsDetours()) {
+                unblocker.start(clock.getAsLong());
+            }
+            remainingRepeatCount = stored.getRemainingRepeatCount();
+            shortenedNs = remainingRepeatCount > 0 ? clock.getAsLong() : NEVER;
+            if (countRemaining() > 0) {
                 resumeDeadlineNs = clock.getAsLong() + RESUME_TIMEOUT_NS;
             }
         }
@@ -110,7 +133,10 @@ final class Reoptimizer {
 
     private void writeCheckpoint() {
         isCheckpointStale = false;
-        StoredReoptimization.Builder stored = StoredReoptimization.newBuilder().setProgress(progress);
+        StoredReoptimization.Builder stored = StoredReoptimization.newBuilder()
+                .setProgress(progress)
+                .setReturnsDetours(unblocker.isActive())
+                .setRemainingRepeatCount(remainingRepeatCount);
         for (Attempt attempt : attempts) {
             if (attempt.isNamed()) {
                 stored.addNamedKeys(attempt.flow().key);
@@ -128,27 +154,38 @@ final class Reoptimizer {
     Outcome addRequest(Reoptimize request) {
         List<Flow> named = new ArrayList<>();
         for (String id : request.getFlowIdsList()) {
-            List<Flow> present = flows.listByRequestId(id);
-            present.removeIf(Flow::isDeleteRequested);
+            List<Flow> present = flows.listByRequestId(id).stream()
+                    .filter(flow -> !flow.isDeleteRequested())
+                    .toList();
             if (present.isEmpty()) {
                 return RequestHandler.buildError(Outcome.Code.NOT_FOUND, "flows", id, "is not a known flow");
             }
             named.addAll(present);
         }
-        if (getProgress().getRemainingCount() == 0) {
+        if (countRemaining() == 0) {
             progress.clear();
         }
         namedFlows.addAll(named);
         if (named.isEmpty()) {
             queueFlows(flow -> true);
+            unblocker.start(clock.getAsLong());
+            remainingRepeatCount = MAX_REPEAT_COUNT;
+            shortenedNs = NEVER;
         }
         writeCheckpoint();
         return Outcome.getDefaultInstance();
     }
 
     ReoptimizationProgress getProgress() {
-        return progress.setRemainingCount(namedFlows.size() + otherFlows.size() + attempts.size())
+        return progress.setRemainingCount(countRemaining())
+                .setBlockedCount(baselines.listRecoverableFlows().size())
                 .build();
+    }
+
+    /** Is 0 only at the end, and so 1 between two passes. */
+    private int countRemaining() {
+        int count = namedFlows.size() + otherFlows.size() + attempts.size() + unblocker.getRemainingCount();
+        return Math.max(count, unblocker.isActive() || remainingRepeatCount > 0 ? 1 : 0);
     }
 
     void startMoves(long nowNs) {
@@ -157,22 +194,53 @@ final class Reoptimizer {
         }
         resumeDeadlineNs = Long.MIN_VALUE;
         retries.drainDue(nowNs, dueRetries::add);
-        while (!(namedFlows.isEmpty() && otherFlows.isEmpty() && dueRetries.isEmpty()) && mover.canStartMove()) {
+        if (namedFlows.isEmpty() && baselines.hasReviewedStore()) {
+            unblocker.startMoves(nowNs);
+        }
+        while (hasAttempt() && migrations.canStartMove()) {
             isCheckpointStale = true;
             Attempt attempt = takeAttempt();
             Move move = areEndpointsReachable(attempt.flow()) ? createMove(attempt.flow(), attempt.isNamed()) : null;
             if (move == null) {
                 retryOrSkip(attempt);
             } else {
-                mover.startMove(move, nowNs, ended -> countResult(attempt, ended));
+                migrations.startMove(move, nowNs, ended -> countResult(attempt, ended));
             }
         }
-        if (isCheckpointStale
-                && (nowNs - checkpointNs >= CHECKPOINT_INTERVAL_NS
-                        || getProgress().getRemainingCount() == 0)) {
+        if (remainingRepeatCount > 0
+                && baselines.hasReviewedStore()
+                && !unblocker.isActive()
+                && otherFlows.isEmpty()
+                && attempts.isEmpty()) {
+            repeatIfUseful(nowNs);
+        }
+        if (isCheckpointStale && (nowNs - checkpointNs >= CHECKPOINT_INTERVAL_NS || countRemaining() == 0)) {
             checkpointNs = nowNs;
             writeCheckpoint();
         }
+    }
+
+    /** Paths that are shortened before the returns would take the capacity that those need. */
+    private boolean hasAttempt() {
+        return !namedFlows.isEmpty() || !dueRetries.isEmpty() || (!otherFlows.isEmpty() && !unblocker.isActive());
+    }
+
+    /** Each shortened path frees capacity, which may shorten one that was examined before it. */
+    private void repeatIfUseful(long nowNs) {
+        if (shortenedNs == NEVER || baselines.listRecoverableFlows().isEmpty()) {
+            remainingRepeatCount = 0;
+            isCheckpointStale = true;
+        } else if (nowNs - shortenedNs >= SETTLING_NS) {
+            remainingRepeatCount--;
+            shortenedNs = NEVER;
+            progress.clearUnchangedCount().clearSkippedCount();
+            queueFlows(flow -> true);
+        }
+    }
+
+    private void countMove() {
+        isCheckpointStale = true;
+        progress.setMovedCount(progress.getMovedCount() + 1);
     }
 
     private Attempt takeAttempt() {
@@ -209,9 +277,9 @@ final class Reoptimizer {
     private @Nullable Move createMove(Flow flow, boolean isNamed) {
         boolean isPinned = flow.getSpec().getPinned();
         if (isNamed) {
-            mover.cancelRestoration(flow);
+            migrations.cancelRestoration(flow);
         }
-        if (!Mover.isMovable(flow) || (isPinned && !isNamed)) {
+        if (!MigrationScheduler.isMovable(flow) || (isPinned && !isNamed)) {
             return null;
         }
         if (isPinned && flow.isAligned() && drains.getSelection().isCrossedByAny(flow.getPaths())) {
@@ -229,7 +297,8 @@ final class Reoptimizer {
                 || (move.refusal != null && move.refusal.getReason() != RefusalReason.DOMAIN_UNAVAILABLE);
         if (move.hasNewPaths()) {
             attempts.remove(attempt);
-            progress.setMovedCount(progress.getMovedCount() + 1);
+            shortenedNs = clock.getAsLong();
+            countMove();
         } else if (isExamined) {
             attempts.remove(attempt);
             progress.setUnchangedCount(progress.getUnchangedCount() + 1);

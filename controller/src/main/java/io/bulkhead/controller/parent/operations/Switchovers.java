@@ -4,7 +4,7 @@ import io.bulkhead.controller.parent.api.RequestHandler;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
-import io.bulkhead.controller.parent.update.Mover;
+import io.bulkhead.controller.parent.update.MigrationScheduler;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.protocol.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Switchovers {
     private Switchovers() {}
 
-    static Outcome switchOver(String id, @Nullable Flow flow, Mover mover, Selection drained) {
+    static Outcome switchOver(String id, @Nullable Flow flow, MigrationScheduler migrations, Selection drained) {
         if (flow == null || flow.isDeleteRequested()) {
             return RequestHandler.buildError(Outcome.Code.NOT_FOUND, "id", id, "is not a known flow");
         }
@@ -22,7 +22,7 @@ final class Switchovers {
             return RequestHandler.buildError(Outcome.Code.WRONG_STATE, "id", id, obstacle);
         }
         long standbyVersion = flow.getPaths().get(1).version;
-        mover.activateStandby(flow);
+        migrations.activateStandby(flow);
         return Outcome.newBuilder().setRevision(standbyVersion).build();
     }
 
@@ -33,7 +33,7 @@ final class Switchovers {
         if (flow.getPaths().size() < 2) {
             return "has no standby";
         }
-        if (!flow.isCompliant() || !Mover.isIdle(flow)) {
+        if (!flow.isCompliant() || !MigrationScheduler.isIdle(flow)) {
             return "is not installed, or its paths are changing";
         }
         Path standby = flow.getPaths().get(1);

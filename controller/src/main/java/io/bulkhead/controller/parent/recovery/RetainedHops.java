@@ -55,13 +55,13 @@ public final class RetainedHops implements RouteTable.Listener {
                 new Retention(actual, Math.max(0, actual.getRateKbps() - (route == null ? 0 : route.getRateKbps())));
         retentions.put(key, retention);
         reserveEntryLink(key, retention, 1);
-        context.routes().getLingeringLabels().add(key.routeLabel());
+        context.routes().getDeferredRemovalLabels().add(key.routeLabel());
     }
 
     private Hop releaseHop(Key key) {
         Retention retention = Objects.requireNonNull(retentions.remove(key));
         reserveEntryLink(key, retention, -1);
-        context.routes().getLingeringLabels().remove(key.routeLabel());
+        context.routes().getDeferredRemovalLabels().remove(key.routeLabel());
         return retention.hop();
     }
 

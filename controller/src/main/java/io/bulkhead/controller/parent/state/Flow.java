@@ -6,10 +6,11 @@ import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.FlowAnnotation;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.PathRecord;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,8 @@ public final class Flow {
     private boolean isDiverse;
     private boolean isDuplicated;
     private boolean isBidirectional;
+    private boolean isPreemptible;
+    private boolean isPinned;
     long revision;
     boolean isDeleteRequested;
     boolean isSuperseded;
@@ -52,12 +55,19 @@ public final class Flow {
     InheritedFlow inherited;
 
     // The paths.
-    final List<Path> heldPaths = new ArrayList<>(2);
+    /** Immutable, and usually the same object as {@link #livePaths}. A list of two paths is then one cache miss. */
+    List<Path> heldPaths = List.of();
+
     List<Path> livePaths = List.of();
+    int[] formerDomains = IntArrays.EMPTY_ARRAY;
     List<PathRecord> pinnedPaths = List.of();
     List<Long> groupPairIds = List.of();
     long pathsRevision;
     IngressState ingressState = IngressState.SETTLED;
+
+    /** While it is {@link IngressState#COMMITTING}: its index in the list of such flows. */
+    int committingIndex;
+
     long epoch;
     long offeredRevision;
     boolean isRefusedByDomain;
@@ -74,10 +84,19 @@ public final class Flow {
     @Nullable
     FlowHealth health;
 
+    /** Null if the request has no description, and no put has removed only that. */
+    @Nullable
+    FlowAnnotation annotation;
+
     ChangeCause cause = ChangeCause.REQUEST;
     long sequence;
     long changedAtMs;
     boolean isDirty;
+
+    /** Set while its latest record has the commit that its update will make. */
+    @Nullable
+    LoggedOffers loggedOffer;
+
     boolean isUnpublished;
     boolean needsHistoryEntry;
 
@@ -110,6 +129,12 @@ public final class Flow {
         return attachment;
     }
 
+    /** The first identity hash of an object is a call into the JVM. */
+    @Override
+    public int hashCode() {
+        return Long.hashCode(key);
+    }
+
     void setSpec(FlowSpec newSpec) {
         spec = newSpec;
         // These copies spare cache misses.
@@ -117,6 +142,8 @@ public final class Flow {
         isDiverse = spec.getDiversityCount() > 0;
         isDuplicated = FlowSpecs.isDuplicated(spec);
         isBidirectional = spec.getBidirectional();
+        isPreemptible = spec.getPreemptible();
+        isPinned = spec.getPinned();
     }
 
     public FlowSpec getSpec() {
@@ -127,8 +154,25 @@ public final class Flow {
         return priority;
     }
 
+    boolean isPinned() {
+        return isPinned;
+    }
+
+    public boolean isPreemptible() {
+        return isPreemptible;
+    }
+
     public boolean isDiverse() {
         return isDiverse;
+    }
+
+    public String getDescription() {
+        return annotation == null ? "" : annotation.getDescription();
+    }
+
+    /** Unlike {@link #getRevision}, it also counts a put that changed only the description. */
+    public long getPublishedRevision() {
+        return annotation == null ? revision : Math.max(revision, annotation.getRevision());
     }
 
     public long getRevision() {
@@ -161,14 +205,19 @@ public final class Flow {
         return livePaths;
     }
 
+    /** Returns the domains of the route that it has left last. The caller must not change the result. */
+    public int[] getFormerDomains() {
+        return formerDomains;
+    }
+
     /** Returns those of {@link #getPaths} that carry packets. */
     public List<Path> listActivePaths() {
         return livePaths.size() < 2 || isDuplicated ? livePaths : List.of(livePaths.get(0));
     }
 
-    /** Returns a copy of the paths that hold capacity, in any state. */
+    /** Returns the paths that hold capacity, in any state. Later changes do not affect the result. */
     public List<Path> copyHeldPaths() {
-        return List.copyOf(heldPaths);
+        return heldPaths;
     }
 
     public @Nullable Path findHeldPath(long version) {
@@ -229,7 +278,11 @@ public final class Flow {
 
     /** A delegated flow is routed by its own domain, and by the parent only when that fails. */
     public boolean isDelegated() {
-        return isLocal() && !isBidirectional && group == null && (inherited == null || inherited.isDelegated);
+        return isLocal()
+                && !isBidirectional
+                && !isPreemptible
+                && group == null
+                && (inherited == null || inherited.isDelegated);
     }
 
     /** Returns whether this group may search for the flow's paths now. */
@@ -263,12 +316,12 @@ public final class Flow {
         if (pathsRevision != revision || livePaths.isEmpty() || !isAligned() || hasInvalidPath()) {
             return false;
         }
-        boolean hasEnoughPaths = !isDiverse || livePaths.size() == 2;
         Path active = livePaths.get(0);
+        boolean hasEnoughPaths = !isDiverse
+                || livePaths.size() == 2
+                || (isLocal() && active.getRecord().getNeedsNoStandby());
 
-        return (isLocal() && active.isPlacedByChild())
-                ? !isRefusedByDomain && (hasEnoughPaths || active.getRecord().getNeedsNoStandby())
-                : hasEnoughPaths;
+        return hasEnoughPaths && !(isRefusedByDomain && isLocal() && active.isPlacedByChild());
     }
 
     /** Returns whether a live path of either direction is not {@link Validity#VALID}. */
@@ -318,6 +371,6 @@ public final class Flow {
 
     /** Returns whether the flow's record in the log is current. */
     public boolean isLogged() {
-        return !isDirty && !isUnpublished;
+        return !isDirty && !isUnpublished && loggedOffer == null;
     }
 }

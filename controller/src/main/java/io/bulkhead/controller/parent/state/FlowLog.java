@@ -1,11 +1,15 @@
 package io.bulkhead.controller.parent.state;
 
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.ForkedLists;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.FlowAnnotation;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
@@ -18,15 +22,23 @@ public final class FlowLog {
     /** Spreads the postponed records of a storm over steps, so that none delays a request by much. */
     private static final int MAX_REPAIRS_PER_STEP = 1_000;
 
+    /** Building fewer records takes less time than waking another thread. */
+    private static final int RECORDS_PER_TASK = 512;
+
     private record ReplacedRevision(FlowRecord record, int sourceDomain) {}
 
+    private final Environment environment;
     private final FlowTable flows;
     private final Counters counters;
     private final DelayQueue<Flow> repairedFlows = new DelayQueue<>(MAX_PUBLICATION_DELAY_NS);
     private final List<Flow> dirtyFlows = new ArrayList<>();
     private final List<ReplacedRevision> replacedRevisions = new ArrayList<>();
 
-    public FlowLog(FlowTable flows, Counters counters) {
+    /** Those of the next append, if it has any. */
+    private @Nullable LoggedOffers openOffers;
+
+    public FlowLog(Environment environment, FlowTable flows, Counters counters) {
+        this.environment = environment;
         this.flows = flows;
         this.counters = counters;
     }
@@ -37,11 +49,36 @@ public final class FlowLog {
 
     /** Has the flow logged in this step. */
     public void markDirty(Flow flow) {
+        flow.loggedOffer = null;
         if (!flow.isDirty) {
             flow.isDirty = true;
             dirtyFlows.add(flow);
         }
         notifyListeners(flow);
+    }
+
+    /**
+     * Logs the commit of {@code newPaths} while their probes travel, so that it need not wait for the disks afterwards. Only the
+     * ingress acts on a commit, and a new leader withdraws one that has not arrived there. Any later record of the flow replaces
+     * the offer. It does nothing for a flow that has other changes to log or to publish.
+     */
+    public void writeOffer(Flow flow, long revision, List<Path> newPaths, LogBatch batch) {
+        if (!flow.isLogged() || !flow.isVisible() || flow.reverse != null) {
+            return;
+        }
+        if (openOffers == null) {
+            openOffers = new LoggedOffers();
+            batch.runAfterCommit(openOffers::markDurable);
+        }
+        flow.loggedOffer = openOffers;
+        batch.put(LogBatch.FLOW_TABLE, flow.key, FlowRecords.toOfferRecord(flow, revision, newPaths));
+    }
+
+    /** Returns the append that has the flow's offer, or null. The caller must begin that commit, or call {@link #markDirty}. */
+    public @Nullable LoggedOffers takeOffer(Flow flow) {
+        LoggedOffers offers = flow.loggedOffer;
+        flow.loggedOffer = null;
+        return offers;
     }
 
     /** Has the flow logged in this step, and then shown to clients. */
@@ -108,6 +145,17 @@ public final class FlowLog {
         }
     }
 
+    /** Publishes the flow if its description changes. {@code revision} is that of the put. */
+    public void publishDescription(Flow flow, String description, long revision) {
+        if (!description.equals(flow.getDescription())) {
+            flow.annotation = FlowAnnotation.newBuilder()
+                    .setDescription(description)
+                    .setRevision(revision)
+                    .build();
+            publishDetail(flow);
+        }
+    }
+
     /** As {@link #publishFlow}, without a history entry. */
     public void publishDetail(Flow flow) {
         flow.isUnpublished = true;
@@ -124,22 +172,24 @@ public final class FlowLog {
                     replaced.record().toBuilder().setChangedAtMs(nowMs).build(), replaced.sourceDomain());
         }
         replacedRevisions.clear();
+        openOffers = null;
+        BitSet publishedIndexes = issueSequences(nowMs);
+        List<FlowRecord> records = ForkedLists.mapItems(
+                environment,
+                dirtyFlows,
+                RECORDS_PER_TASK,
+                flow -> flow.isPurged ? FlowRecord.getDefaultInstance() : FlowRecords.toRecord(flow));
         List<FlowRecord> published = new ArrayList<>();
-        for (Flow flow : dirtyFlows) {
+        for (int index = 0; index < dirtyFlows.size(); index++) {
+            Flow flow = dirtyFlows.get(index);
+            FlowRecord record = records.get(index);
             flow.isDirty = false;
             if (flow.isPurged) {
                 batch.delete(LogBatch.FLOW_TABLE, flow.key);
                 continue;
             }
-            boolean isPublished = flow.isUnpublished && flow.isVisible();
-            if (isPublished) {
-                flow.isUnpublished = false;
-                flow.sequence = counters.issueSequence();
-                flow.changedAtMs = nowMs;
-            }
-            FlowRecord record = FlowRecords.toRecord(flow);
             batch.put(LogBatch.FLOW_TABLE, flow.key, record);
-            if (isPublished) {
+            if (publishedIndexes.get(index)) {
                 published.add(record);
                 if (flow.needsHistoryEntry) {
                     flow.needsHistoryEntry = false;
@@ -149,5 +199,20 @@ public final class FlowLog {
         }
         dirtyFlows.clear();
         return published;
+    }
+
+    /** Returns the indexes of the dirty flows whose records clients will see. */
+    private BitSet issueSequences(long nowMs) {
+        BitSet indexes = new BitSet();
+        for (int index = 0; index < dirtyFlows.size(); index++) {
+            Flow flow = dirtyFlows.get(index);
+            if (flow.isUnpublished && flow.isVisible() && !flow.isPurged) {
+                indexes.set(index);
+                flow.isUnpublished = false;
+                flow.sequence = counters.issueSequence();
+                flow.changedAtMs = nowMs;
+            }
+        }
+        return indexes;
     }
 }

@@ -1,5 +1,8 @@
 package io.bulkhead.controller.parent.state;
 
+import com.google.protobuf.ByteString;
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.ForkedLists;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
@@ -7,14 +10,30 @@ import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Measurement;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
-import java.util.Comparator;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Converts flows to their logged records, and back. */
 public final class FlowRecords {
+    private static final int RECORDS_PER_TASK = 2_000;
+
     private FlowRecords() {}
 
     static FlowRecord toRecord(Flow flow) {
+        return startRecord(flow).build();
+    }
+
+    /** Returns the record that a flow without a reverse direction will have after {@link PathEditor#beginCommit}. */
+    static FlowRecord toOfferRecord(Flow flow, long revision, List<Path> newPaths) {
+        FlowRecord.Builder record = startRecord(flow).setEpoch(flow.epoch + 1).setOfferedRevision(revision);
+        newPaths.forEach(path -> record.addOfferedPaths(path.getRecord()));
+        return record.build();
+    }
+
+    private static FlowRecord.Builder startRecord(Flow flow) {
         FlowRecord.Builder record = toDirectionRecord(flow)
                 .setSpec(flow.getSpec())
                 .setRevision(flow.revision)
@@ -38,6 +57,9 @@ public final class FlowRecords {
         if (flow.health != null) {
             record.setHealth(flow.health);
         }
+        if (flow.annotation != null) {
+            record.setAnnotation(flow.annotation);
+        }
         Measurement measurement = computeMeasurement(flow);
         if (!measurement.equals(Measurement.getDefaultInstance())) {
             record.setMeasurement(measurement);
@@ -45,7 +67,7 @@ public final class FlowRecords {
         if (flow.inherited != null) {
             record.setInheritance(flow.inherited.toRecord(flow.destination));
         }
-        return record.build();
+        return record;
     }
 
     /** Returns the higher loss and the higher latency of the active paths of the flow's directions. */
@@ -96,10 +118,31 @@ public final class FlowRecords {
 
     /** Returns the stored records, in the order of the change feed. */
     public static List<FlowRecord> readRecords(StoreContents store) {
-        return store.getTable(LogBatch.FLOW_TABLE).values().stream()
-                .map(value -> LogBatch.parseValue(FlowRecord.parser(), value))
-                .sorted(Comparator.comparingLong(FlowRecord::getSequence).thenComparingLong(FlowRecord::getKey))
-                .toList();
+        return sortRecords(store.getTable(LogBatch.FLOW_TABLE).values().stream()
+                .map(FlowRecords::parseRecord)
+                .toList());
+    }
+
+    /** As {@link #readRecords(StoreContents)}, in parallel tasks. */
+    public static List<FlowRecord> readRecords(StoreContents store, Environment environment) {
+        List<ByteString> values =
+                new ArrayList<>(store.getTable(LogBatch.FLOW_TABLE).values());
+        return sortRecords(ForkedLists.mapItems(environment, values, RECORDS_PER_TASK, FlowRecords::parseRecord));
+    }
+
+    private static FlowRecord parseRecord(ByteString value) {
+        return LogBatch.parseValue(FlowRecord.parser(), value);
+    }
+
+    /** A comparator would take two cache misses for each comparison. */
+    private static List<FlowRecord> sortRecords(List<FlowRecord> records) {
+        int[] order = IntStream.range(0, records.size()).toArray();
+        LongArrays.radixSortIndirect(
+                order,
+                records.stream().mapToLong(FlowRecord::getSequence).toArray(),
+                records.stream().mapToLong(FlowRecord::getKey).toArray(),
+                false);
+        return Arrays.stream(order).mapToObj(records::get).toList();
     }
 
     /** Returns {@code record} as deleted. It has no time, so the controller that restores it publishes it. */
@@ -125,6 +168,7 @@ public final class FlowRecords {
         flow.state = record.getState();
         flow.refusal = record.hasRefusal() ? record.getRefusal() : null;
         flow.health = record.hasHealth() ? record.getHealth() : null;
+        flow.annotation = record.hasAnnotation() ? record.getAnnotation() : null;
         flow.sequence = record.getSequence();
         flow.changedAtMs = record.getChangedAtMs();
         flow.cause = record.getCause();

@@ -2,6 +2,8 @@ package io.bulkhead.controller.parent.state;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import io.bulkhead.model.EndpointEntry;
@@ -19,7 +21,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -71,12 +72,11 @@ public final class FlowTable {
 
     /** Returns the flows of a request's ID, tombstones too; see {@link Receivers}. */
     public List<Flow> listByRequestId(String id) {
-        List<Flow> flows = new ArrayList<>(receiversByRequestId.get(id));
         Flow single = flowsById.get(id);
-        if (single != null) {
-            flows.add(single);
-        }
-        return flows;
+        List<Flow> singles = single == null ? List.of() : List.of(single);
+        return receiversByRequestId.containsKey(id)
+                ? ImmutableList.copyOf(Iterables.concat(receiversByRequestId.get(id), singles))
+                : singles;
     }
 
     private void addId(Flow flow) {

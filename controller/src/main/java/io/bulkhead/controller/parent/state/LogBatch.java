@@ -46,6 +46,9 @@ public final class LogBatch {
     /** RouteFindings, by label. */
     public static final int ROUTE_FINDING_TABLE = 50;
 
+    /** StoredBaseline, by flow key. */
+    public static final int BASELINE_TABLE = 55;
+
     private final LeaderLog log;
     private List<Write> writes = new ArrayList<>();
     private List<Runnable> actions = new ArrayList<>();

@@ -7,15 +7,14 @@ import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Measurement;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,8 @@ public final class PathEditor {
     /** Failed routes that an unanswered commit names. */
     private final List<Route> namedFailedRoutes = new ArrayList<>();
 
-    private final Set<Flow> committingFlows = new ObjectLinkedOpenHashSet<>();
+    /** In no particular order. {@link Flow#committingIndex} is each one's index. */
+    private final List<Flow> committingFlows = new ArrayList<>();
 
     public PathEditor(
             RouteTable routes,
@@ -115,8 +115,19 @@ public final class PathEditor {
 
     private Path holdPath(Path path) {
         reservations.reservePath(path);
-        path.direction.heldPaths.add(path);
+        List<Path> held = path.direction.heldPaths;
+        Path[] extended = held.toArray(new Path[held.size() + 1]);
+        extended[held.size()] = path;
+        path.direction.heldPaths = List.of(extended);
         return path;
+    }
+
+    private static List<Path> omitPath(List<Path> paths, Path omitted) {
+        return switch (paths.size()) {
+            case 1 -> List.of();
+            case 2 -> List.of(paths.get(paths.get(0) == omitted ? 1 : 0));
+            default -> List.of(paths.stream().filter(path -> path != omitted).toArray(Path[]::new));
+        };
     }
 
     /** Begins the next epoch, whose commit has {@code revision} and {@code newPaths}. */
@@ -164,7 +175,7 @@ public final class PathEditor {
                 path.enterState(PathState.LIVE);
             }
         }
-        direction.livePaths = List.copyOf(paths);
+        direction.livePaths = paths.equals(direction.heldPaths) ? direction.heldPaths : List.copyOf(paths);
         direction.pathsRevision = revision;
         PinnedPaths.recordPlacement(direction);
     }
@@ -233,7 +244,9 @@ public final class PathEditor {
         }
         if (path.getState() != PathState.RELEASED) {
             leaveState(path, PathState.RELEASED);
-            path.direction.heldPaths.remove(path);
+            Flow direction = path.direction;
+            List<Path> remaining = omitPath(direction.heldPaths, path);
+            direction.heldPaths = remaining.equals(direction.livePaths) ? direction.livePaths : remaining;
             reservations.releasePath(path);
         }
     }
@@ -404,9 +417,8 @@ public final class PathEditor {
     private static void leaveState(Path path, PathState next) {
         if (path.getState() == PathState.LIVE) {
             PinnedPaths.recordLoss(path);
-            List<Path> livePaths = path.direction.livePaths;
-            path.direction.livePaths =
-                    livePaths.size() == 1 ? List.of() : List.of(livePaths.get(1 - livePaths.indexOf(path)));
+            path.direction.formerDomains = path.route == null ? IntArrays.EMPTY_ARRAY : path.route.domains;
+            path.direction.livePaths = omitPath(path.direction.livePaths, path);
         }
         path.enterState(next);
     }
@@ -417,11 +429,16 @@ public final class PathEditor {
                 "an ingress cannot change from %s to %s",
                 direction.ingressState,
                 next);
-        direction.ingressState = next;
-        if (next == IngressState.COMMITTING) {
+        if (next == IngressState.COMMITTING && !direction.isAwaitingIngress()) {
+            direction.committingIndex = committingFlows.size();
             committingFlows.add(direction);
-        } else {
-            committingFlows.remove(direction);
+        } else if (next != IngressState.COMMITTING && direction.isAwaitingIngress()) {
+            Flow last = committingFlows.remove(committingFlows.size() - 1);
+            if (last != direction) {
+                last.committingIndex = direction.committingIndex;
+                committingFlows.set(last.committingIndex, last);
+            }
         }
+        direction.ingressState = next;
     }
 }

@@ -17,12 +17,12 @@ public final class PinnedPaths {
 
     /** Returns whether the flow may take only its pinned paths, unless an operator moves it. */
     public static boolean isPinned(Flow flow) {
-        return flow.getSpec().getPinned() && flow.wasPlaced();
+        return flow.isPinned() && flow.wasPlaced();
     }
 
     /** Pins the live paths of {@code flow}, if they are a new placement. */
     static void recordPlacement(Flow flow) {
-        if (!flow.getSpec().getPinned() || flow != flow.owner) {
+        if (!flow.isPinned() || flow != flow.owner) {
             flow.pinnedPaths = List.of();
         } else if (!flow.livePaths.isEmpty()
                 && (!flow.isDiverse()

@@ -36,9 +36,9 @@ public final class RequestEditor {
         flows.groups.updateMembership(flow);
         if (flow.state == FlowState.DELETED) {
             tombstones.add(flow);
-            if (flow.changedAtMs == 0) {
-                log.publishFlow(flow);
-            }
+        }
+        if (flow.changedAtMs == 0 && (flow.state == FlowState.DELETED || flow.sequence != 0)) {
+            log.publishFlow(flow);
         }
         return flow;
     }

@@ -2,14 +2,15 @@ package io.bulkhead.controller.parent.state;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.Sets;
 import io.bulkhead.model.MeterLimit;
 import io.bulkhead.model.QueueModel;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 
 /**
  * Keeps the ledger and the routes' rates equal to what the paths need. A flow sends on one version at a time, so its
@@ -28,7 +29,11 @@ final class Reservations {
     /** By directed link: the route of each path that has an overlap there. */
     private final Int2ObjectMap<Multiset<Route>> overlappingRoutes = new Int2ObjectLinkedOpenHashMap<>();
 
-    private Set<Route> overbookedRoutes = Set.of();
+    /** The directed links that lacked room for their overlaps at the last {@link #markOverbookedRoutes}. */
+    private final BitSet overbookedLinks = new BitSet();
+
+    /** The routes that have gained or lost an overlap since then. */
+    private final List<Route> changedRoutes = new ArrayList<>();
 
     Reservations(RouteTable routes, BoundaryLedger ledger) {
         this.routes = routes;
@@ -142,26 +147,36 @@ final class Reservations {
 
     /** Must precede each step's hops, so that a route yields before the flow that fills its link commits. */
     void markOverbookedRoutes() {
-        if (overlappingRoutes.isEmpty() && overbookedRoutes.isEmpty()) {
-            return;
-        }
-        Set<Route> overbooked = new ObjectLinkedOpenHashSet<>();
-        for (Int2ObjectMap.Entry<Multiset<Route>> entry : overlappingRoutes.int2ObjectEntrySet()) {
-            if (overlapsKbps[entry.getIntKey()] > ledger.getResidualsKbps()[entry.getIntKey()]) {
-                overbooked.addAll(entry.getValue().elementSet());
+        for (Int2ObjectMap.Entry<Multiset<Route>> entry : Int2ObjectMaps.fastIterable(overlappingRoutes)) {
+            int link = entry.getIntKey();
+            if ((overlapsKbps[link] > ledger.getResidualsKbps()[link]) != overbookedLinks.get(link)) {
+                overbookedLinks.flip(link);
+                changedRoutes.addAll(entry.getValue().elementSet());
             }
         }
-        for (Route route : Sets.symmetricDifference(overbooked, overbookedRoutes)) {
-            route.isOverbooked = overbooked.contains(route);
-            if (!route.isRemoved()) {
-                routes.markDirty(route);
+        for (Route route : changedRoutes) {
+            if (route.isOverbooked != hasOverbookedOverlap(route)) {
+                route.isOverbooked = !route.isOverbooked;
+                if (!route.isRemoved()) {
+                    routes.markDirty(route);
+                }
             }
         }
-        overbookedRoutes = overbooked;
+        changedRoutes.clear();
+    }
+
+    private boolean hasOverbookedOverlap(Route route) {
+        for (int link : route.links) {
+            if (overbookedLinks.get(link) && overlappingRoutes.get(link).contains(route)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void addOverlaps(Path path) {
         Route route = Objects.requireNonNull(path.route);
+        changedRoutes.add(route);
         int[] sharedKbps = new int[route.links.length];
         for (int index = 0; index < sharedKbps.length; index++) {
             int link = route.links[index];
@@ -178,14 +193,20 @@ final class Reservations {
 
     private void removeOverlaps(Path path) {
         int[] sharedKbps = path.overlapsKbps;
+        if (sharedKbps == null) {
+            return;
+        }
         path.overlapsKbps = null;
-        for (int index = 0; sharedKbps != null && index < sharedKbps.length; index++) {
-            int link = Objects.requireNonNull(path.route).links[index];
+        Route route = Objects.requireNonNull(path.route);
+        changedRoutes.add(route);
+        for (int index = 0; index < sharedKbps.length; index++) {
+            int link = route.links[index];
             overlapsKbps[link] -= sharedKbps[index];
             if (overlapsKbps[link] == 0) {
                 overlappingRoutes.remove(link);
+                overbookedLinks.clear(link);
             } else if (sharedKbps[index] > 0) {
-                overlappingRoutes.get(link).remove(path.route);
+                overlappingRoutes.get(link).remove(route);
             }
         }
     }

@@ -34,6 +34,7 @@ public final class Route {
         private final EthernetHeader stream;
         private final long prefixId;
         private final int queueClass;
+        private final int hash;
 
         Key(RouteRecord record, int queueClass) {
             this.queueClass = queueClass;
@@ -46,6 +47,10 @@ public final class Route {
             endpoint = record.getEndpoint();
             stream = record.getStream();
             prefixId = record.getPrefixId();
+            hash = 31 * (31 * Arrays.hashCode(legIds) + Arrays.hashCode(links))
+                    + 8 * endpoint
+                    + queueClass
+                    + Long.hashCode(prefixId + stream.getDestinationMac());
         }
 
         @Override
@@ -61,9 +66,7 @@ public final class Route {
 
         @Override
         public int hashCode() {
-            return 31 * (31 * Arrays.hashCode(legIds) + Arrays.hashCode(links))
-                    + endpoint
-                    + Long.hashCode(prefixId + stream.getDestinationMac());
+            return hash;
         }
     }
 
@@ -168,10 +171,18 @@ public final class Route {
         domains = new int[links.length + 1];
         domains[0] =
                 links.length == 0 ? topology.getEndpoint(key.endpoint).getDomain() : topology.getFromDomain(links[0]);
+        long latencyUs = 0;
         for (int index = 0; index < links.length; index++) {
             domains[index + 1] = topology.getToDomain(links[index]);
+            latencyUs += topology.getLatencyUs(links[index]);
         }
-        linkLatencyUs = Arrays.stream(links).mapToLong(topology::getLatencyUs).sum();
+        linkLatencyUs = latencyUs;
+    }
+
+    /** The first identity hash of an object is a call into the JVM. */
+    @Override
+    public int hashCode() {
+        return label;
     }
 
     public boolean isInUse() {

@@ -7,11 +7,14 @@ import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that have hops. Equal routes are shared among paths. */
@@ -50,8 +53,12 @@ public final class RouteTable {
     private final Int2ObjectMap<Route> dormantRoutes = new Int2ObjectOpenHashMap<>();
     private final RiskLoads riskLoads;
     private final LinkIndex routesByLink;
-    private final Multiset<Integer> lingeringLabels = HashMultiset.create();
+    private final Set<Route> linklessRoutes = new LinkedHashSet<>();
+    private final Multiset<Integer> deferredRemovalLabels = HashMultiset.create();
     private List<Route> dirtyRoutes = new ArrayList<>();
+
+    /** Dormant ones included. An inherited route has a label of a higher tier. */
+    private int ownRouteCount;
 
     public RouteTable(BoundaryTopology topology, Counters counters) {
         this.topology = topology;
@@ -77,13 +84,61 @@ public final class RouteTable {
         return routesByLink.copyRoutes(directedLink);
     }
 
-    /** Half of the label space stays free, so that labels rest before their reuse. */
-    public boolean isFull() {
-        return routesByLabel.size() >= counters.getLabelCount() / 2;
+    /** Returns the routes that start in {@code domain} or enter it, each once, in a time that is linear in their number. */
+    public List<Route> copyRoutesInDomain(int domain) {
+        BitSet domains = new BitSet();
+        domains.set(domain);
+        return copyRoutesInDomains(domains);
     }
 
+    /** As {@link #copyRoutesInDomain}, for any of {@code domains}. */
+    public List<Route> copyRoutesInDomains(BitSet domains) {
+        List<Route> routes = new ArrayList<>();
+        for (int domain = domains.nextSetBit(0); domain >= 0; domain = domains.nextSetBit(domain + 1)) {
+            for (int exit : topology.exits[domain]) {
+                addRoutesByFirstLink(exit, domains, routes);
+                if (!domains.get(topology.getToDomain(exit))) {
+                    addRoutesByFirstLink(exit ^ 1, domains, routes);
+                }
+            }
+        }
+        linklessRoutes.stream()
+                .filter(route -> domains.get(route.getSourceDomain()))
+                .forEach(routes::add);
+        return routes;
+    }
+
+    /** Adds the routes of which {@code directedLink} is the first link with an end in {@code domains}. */
+    private void addRoutesByFirstLink(int directedLink, BitSet domains, List<Route> routes) {
+        for (Route route : copyRoutesOnLink(directedLink)) {
+            int index = 0;
+            while (!domains.get(route.domains[index]) && !domains.get(route.domains[index + 1])) {
+                index++;
+            }
+            if (route.links[index] == directedLink) {
+                routes.add(route);
+            }
+        }
+    }
+
+    /** An eighth of the labels stays free, so that labels rest before their reuse and a free one is found quickly. */
+    public boolean isFull() {
+        return countUsedLabels() >= counters.getLabelCount() / 8 * 7;
+    }
+
+    /** Plans leave the last labels to flows. */
     public boolean hasRoomForPlans() {
-        return dormantRoutes.size() < counters.getLabelCount() / 4;
+        return dormantRoutes.size() < counters.getLabelCount() / 4
+                && countUsedLabels() < counters.getLabelCount() / 4 * 3;
+    }
+
+    /** Returns whether a hop that no route explains may keep its label for a while. A child can claim any number of those. */
+    public boolean hasRoomForUnknownLabels() {
+        return deferredRemovalLabels.elementSet().size() < counters.getLabelCount() / 8;
+    }
+
+    private int countUsedLabels() {
+        return ownRouteCount + deferredRemovalLabels.elementSet().size();
     }
 
     public @Nullable Route findDormantRoute(int label) {
@@ -99,8 +154,8 @@ public final class RouteTable {
     }
 
     /** Returns the labels that no new route may get, once for each entry that a child still has. */
-    public Multiset<Integer> getLingeringLabels() {
-        return lingeringLabels;
+    public Multiset<Integer> getDeferredRemovalLabels() {
+        return deferredRemovalLabels;
     }
 
     /** Returns the route that a path with {@code agreed} would join. */
@@ -131,6 +186,9 @@ public final class RouteTable {
             listeners.forEach(listener -> listener.onRouteAdded(route));
             routesByLabel.put(route.label, route);
             routesByLink.add(route);
+            if (route.links.length == 0) {
+                linklessRoutes.add(route);
+            }
         }
     }
 
@@ -179,6 +237,7 @@ public final class RouteTable {
     }
 
     void removeRoute(Route route) {
+        ownRouteCount -= route.isInherited || route.isRemoved ? 0 : 1;
         route.isRemoved = true;
         closeRoute(route);
         if (route.isDormant) {
@@ -188,6 +247,9 @@ public final class RouteTable {
         listeners.forEach(listener -> listener.onRouteRemoved(route));
         routesByLabel.remove(route.label);
         routesByLink.onRemoved(route);
+        if (route.links.length == 0) {
+            linklessRoutes.remove(route);
+        }
     }
 
     void markDirty(Route route) {
@@ -216,7 +278,7 @@ public final class RouteTable {
         int label = counters.issueRouteLabel();
         while (routesByLabel.containsKey(label)
                 || dormantRoutes.containsKey(label)
-                || lingeringLabels.contains(label)) {
+                || deferredRemovalLabels.contains(label)) {
             label = counters.issueRouteLabel();
         }
         return label;
@@ -228,6 +290,7 @@ public final class RouteTable {
         dormantRoutes.put(route.label, route);
         if (!isInherited) {
             routesByKey.put(key, route);
+            ownRouteCount++;
         }
         return route;
     }

@@ -2,8 +2,10 @@ package io.bulkhead.controller.parent.update;
 
 import com.google.common.primitives.Longs;
 import io.bulkhead.controller.parent.state.Flow;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -15,8 +17,11 @@ final class ActiveUpdates {
     /** In the order of their start. Ended ones stay until they are the majority. */
     private final List<Update> updates = new ArrayList<>();
 
-    /** Those that began with a {@link FailureHistory}, and so may have less than a whole deadline. */
-    private final List<Update> penalizedUpdates = new ArrayList<>();
+    /** Those that no timeout was near at their {@link Update#checkedNs}, in that order. Includes ended ones. */
+    private final Queue<Update> timelyUpdates = new ArrayDeque<>();
+
+    /** All others. */
+    private List<Update> watchedUpdates = new ArrayList<>();
 
     private int activeCount;
 
@@ -33,16 +38,23 @@ final class ActiveUpdates {
         return filterUpdates(updates, predicate);
     }
 
-    /** Returns those that began until {@code maxStartNs}, or with a history, and satisfy {@code predicate}. It visits no others. */
-    List<Update> findOldOrPenalizedUpdates(long maxStartNs, Predicate<Update> predicate) {
-        penalizedUpdates.removeIf(update -> update.getPhase().isFinal() || update.startNs <= maxStartNs);
-        int oldCount = 0;
-        while (oldCount < updates.size() && updates.get(oldCount).startNs <= maxStartNs) {
-            oldCount++;
+    /**
+     * Returns the updates that satisfy {@code isNearTimeout}. One that did not is tested again only once that test is no later
+     * than {@code maxCheckedNs}, so the thousands of a storm are not visited in every call.
+     */
+    List<Update> findWatchedUpdates(long maxCheckedNs, Predicate<Update> isNearTimeout) {
+        List<Update> due = watchedUpdates;
+        while (!timelyUpdates.isEmpty() && timelyUpdates.element().checkedNs <= maxCheckedNs) {
+            due.add(timelyUpdates.remove());
         }
-        List<Update> candidates = new ArrayList<>(updates.subList(0, oldCount));
-        candidates.addAll(penalizedUpdates);
-        return filterUpdates(candidates, predicate);
+        watchedUpdates = new ArrayList<>();
+        for (Update update : due) {
+            if (!update.getPhase().isFinal()) {
+                update.checkedNs = context.parent.getTimeNs();
+                (isNearTimeout.test(update) ? watchedUpdates : timelyUpdates).add(update);
+            }
+        }
+        return List.copyOf(watchedUpdates);
     }
 
     /** Returns those that have not ended, and satisfy {@code predicate}. */
@@ -60,9 +72,7 @@ final class ActiveUpdates {
         demand.update = update;
         FlowTask.of(flow).update = update;
         updates.add(update);
-        if (update.hasHistory()) {
-            penalizedUpdates.add(update);
-        }
+        (update.hasHistory() ? watchedUpdates : timelyUpdates).add(update);
         activeCount++;
 
         return update;
@@ -70,8 +80,8 @@ final class ActiveUpdates {
 
     /** Ends an update whose paths now belong to its flow. */
     void commitUpdate(Update update) {
-        FlowTask.of(update.flow).lastCommitDelayNs = context.parent.getTimeNs() - update.startNs;
-        FlowTask.of(update.flow).demand = null;
+        update.task.lastCommitDelayNs = context.parent.getTimeNs() - update.startNs;
+        update.task.demand = null;
         endUpdate(update, Update.Phase.COMMITTED);
     }
 
@@ -79,16 +89,19 @@ final class ActiveUpdates {
     void cancelUpdate(Update update) {
         demandEnder.accept(update.flow);
         update.newPaths.forEach(context.paths::releasePath);
+        if (context.log.takeOffer(update.flow) != null) {
+            context.log.markDirty(update.flow);
+        }
         endUpdate(update, Update.Phase.CANCELLED);
     }
 
-    /** Cancels an update that a fault has overtaken, and starts another: at once the first time, or after a long wait. */
+    /** Cancels an update that a fault has overtaken, and starts another: at once the first time, after a long wait, or around a further domain. */
     void restartUpdate(Update update, long nowNs) {
         cancelUpdate(update);
         FlowTask task = FlowTask.of(update.flow);
         boolean wasDelayedInTransit =
                 task.history != null && nowNs - update.startNs >= context.settings.deadlineNs() / 2;
-        if (task.failedUpdateCount++ > 0 && !wasDelayedInTransit) {
+        if (task.failedUpdateCount++ > 0 && !wasDelayedInTransit && !update.hasPenalizedFurtherDomain()) {
             pauseFlow(update.flow, nowNs);
         }
         context.schedule.scheduleFlow(update.flow);
@@ -122,8 +135,9 @@ final class ActiveUpdates {
         boolean isLocated = update.locatedDomains.length > 0
                 && context.parent.topology().getOwner(update.locatedDomains[0]) == child;
         for (int domain : isLocated ? update.locatedDomains : new int[] {child}) {
-            FailureHistory.recordInterruption(
-                    update.flow, domain, computeFailurePenalty(domain, nowNs - update.startNs, nowNs), nowNs);
+            int lostPenalty = computeFailurePenalty(domain, nowNs - update.startNs, nowNs);
+            int chargedPenalty = Math.min(update.getPenalty(child), FailureHistory.DEADLINE_PENALTY);
+            FailureHistory.recordInterruption(update.flow, domain, Math.max(lostPenalty, chargedPenalty), nowNs);
         }
         restartUpdate(update, nowNs);
     }
@@ -147,8 +161,8 @@ final class ActiveUpdates {
 
     private void endUpdate(Update update, Update.Phase phase) {
         update.enterPhase(phase, context.parent.getTimeNs());
-        FlowTask.of(update.flow).update = null;
-        FlowTask.of(update.flow).updateEndNs = context.parent.getTimeNs();
+        update.task.update = null;
+        update.task.updateEndNs = context.parent.getTimeNs();
 
         if (--activeCount < updates.size() / 2) {
             updates.removeIf(candidate -> candidate.getPhase().isFinal());

@@ -105,8 +105,7 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
 
     /** Each domain has a quarter of a deadline for a round, since the flow has had a whole one already. */
     void expireRounds(long nowNs) {
-        searches.stream().filter(Search::isObsolete).forEach(allocator::endDemand);
-        searches.removeIf(search -> search.isObsolete() || search.update.alternative != Update.Alternative.SOUGHT);
+        removeEndedSearches();
         for (Search search : searches) {
             int domain = search.findOutstandingDomain(other -> !search.update.flow.hasEndpointIn(other));
             if (domain >= 0
@@ -116,7 +115,16 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
         }
     }
 
+    private void removeEndedSearches() {
+        searches.stream().filter(Search::isObsolete).forEach(allocator::endDemand);
+        searches.removeIf(search -> search.isObsolete() || search.update.alternative != Update.Alternative.SOUGHT);
+    }
+
     boolean advanceSearches(long nowNs) {
+        if (!searches.isEmpty()) {
+            // An update that the last step has refused can configure no further round.
+            removeEndedSearches();
+        }
         return !searches.isEmpty() && allocator.advanceDemands(context.parent.network()::getView, 0, nowNs);
     }
 

@@ -4,6 +4,7 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.DirectionMatches;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.LoggedOffers;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.FlowSpec;
@@ -40,6 +41,13 @@ final class Committer {
             repairingUntilNs = nowNs + REPAIR_TAIL_NS;
         }
         List<Path> keptPaths = update.survivor == null ? List.of() : List.of(update.survivor);
+        LoggedOffers offer = context.log.takeOffer(flow);
+        if (offer != null) {
+            context.log.notifyListeners(flow);
+            offer.runWhenDurable(
+                    createSender(flow, beginCommit(flow, update.spec, update.revision, keptPaths, update.newPaths)));
+            return;
+        }
         Flow reverse = flow.getReverse();
         int pathCount = update.newPaths.size() / (reverse == null ? 1 : 2);
         commitPaths(flow, update.spec, update.revision, keptPaths, update.newPaths.subList(0, pathCount));
@@ -97,7 +105,7 @@ final class Committer {
             Flow direction, FlowSpec spec, long revision, List<Path> keptPaths, List<Path> newPaths) {
         FlowTask.of(direction).keptPaths = keptPaths;
         context.paths.beginCommit(direction, revision, newPaths);
-        context.log.markDirty(direction.owner);
+
         Ingress.Builder ingress = createRequest(direction, spec, revision);
         keptPaths.forEach(path -> ingress.addPaths(toIngressPath(path)));
         newPaths.forEach(path -> ingress.addPaths(
@@ -113,16 +121,22 @@ final class Committer {
                 .setDelegated(direction.isDelegated());
     }
 
-    /** If the session ends first, the next Hello shows that the commit never arrived. */
     private void sendIngress(Flow direction, Ingress.Builder ingress) {
+        context.log.markDirty(direction.owner);
+        context.parent.batch().runAfterCommit(createSender(direction, ingress));
+    }
+
+    /** If the session ends first, the next Hello shows that the commit never arrived. */
+    private Runnable createSender(Flow direction, Ingress.Builder builder) {
+        Ingress ingress = builder.build();
         Child source = context.children.getSource(direction);
         Session session = source.getSession();
-        context.parent.batch().runAfterCommit(() -> {
+        return () -> {
             if (session != null && session == source.getSession() && !direction.isDeleteRequested()) {
                 session.getOutbox().addIngresses(ingress);
                 context.timeline.recordPhase(direction, RerouteTimeline.Phase.LOGGED, context.parent.getTimeNs());
             }
-        });
+        };
     }
 
     private static IngressPath.Builder toIngressPath(Path path) {

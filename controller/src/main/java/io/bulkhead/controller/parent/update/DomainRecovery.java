@@ -70,6 +70,11 @@ final class DomainRecovery {
                 assigned.add(assignFlow(keyed, status));
                 continue;
             }
+            if (status.getRevision() != 0 && status.getUnconfirmed() && status.getPathsCount() == 0) {
+                // No switch has shown this key, so it may be that of a deleted predecessor in a region's old log.
+                assigned.add(status);
+                continue;
+            }
             // A deleted flow and its successor can have one match.
             assigned.add(candidates.removeAll(matches.get(status.getFlowKey())).stream()
                     .max(Comparator.comparing((Flow direction) -> hasActivePath(direction, status))
@@ -162,9 +167,12 @@ final class DomainRecovery {
 
     void sendUnreadBandwidth() {
         if (!unreadPorts.isEmpty() || !unreadEndpoints.isEmpty()) {
-            // A region's new Hello interrupts the updates of all its domains, so only a recovery asks for that.
+            // A region's new Hello interrupts the updates of all its domains, so only a recovery asks for that. Without
+            // a
+            // port, whose status would show it, nothing else tells that the region has read its switches.
+            boolean isHelloCostly = child.isRegion && context.parent.topology().exits[child.number].length > 0;
             boolean awaitsRead =
-                    context.parent.counters().isRecovering() || !(child.isRegion || child.unread.isFullyRead());
+                    context.parent.counters().isRecovering() || !(isHelloCostly || child.unread.isFullyRead());
             session.getOutbox().setUnreadKbps(unreadKbps).setAwaitsRead(awaitsRead);
         }
     }

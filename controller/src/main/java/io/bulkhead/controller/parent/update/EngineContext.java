@@ -11,6 +11,7 @@ import io.bulkhead.controller.parent.state.FlowLog;
 import io.bulkhead.controller.parent.state.PathEditor;
 import io.bulkhead.controller.parent.state.RequestEditor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The components that the steps of an update share. */
 final class EngineContext {
@@ -28,12 +29,16 @@ final class EngineContext {
     final RetainedHops retainedHops;
     final RetainedLabels retainedLabels;
     final HopSender hops;
+    final RequestWindow window;
 
     /** Gets each direction of a flow that an operator has just added. */
     Consumer<Flow> creationListener = direction -> {};
 
     /** Runs when a flow is refused for lack of capacity. */
     Runnable shortageListener = () -> {};
+
+    /** Null in a region. */
+    PreemptionEvents.@Nullable Listener preemptionListener;
 
     EngineContext(ParentContext parent) {
         this.parent = parent;
@@ -42,7 +47,7 @@ final class EngineContext {
         drainLog = new DrainingPathLog(parent.batch());
         paths = new PathEditor(
                 parent.routes(), parent.ledger(), parent.counters(), drainLog, settings.drainNs(), parent::getTimeNs);
-        log = new FlowLog(parent.flows(), parent.counters());
+        log = new FlowLog(parent.environment(), parent.flows(), parent.counters());
         requests = new RequestEditor(parent.topology(), parent.flows(), parent.counters(), log);
         schedule = new FlowSchedule(log);
 
@@ -52,5 +57,6 @@ final class EngineContext {
         retainedHops = new RetainedHops(parent);
         retainedLabels = new RetainedLabels(parent);
         hops = new HopSender(children, parent.routes(), retainedHops);
+        window = new RequestWindow(this);
     }
 }

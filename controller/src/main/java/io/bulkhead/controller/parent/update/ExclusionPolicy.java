@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.LinkFaults;
 import io.bulkhead.controller.parent.child.MemberLimits;
@@ -11,7 +12,10 @@ import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.RouteLeaves;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * What the successive searches of one update leave out. The first level avoids every last resort, and the last none. Those
@@ -34,6 +39,9 @@ final class ExclusionPolicy {
     /** What one search avoids beyond the exclusions. */
     private record Level(BitSet domains, boolean avoidsSuspectLinks) {}
 
+    /** Of nearly every flow of a storm. */
+    private static final Level ONLY_LEVEL = new Level(NO_DOMAINS, true);
+
     /** It excludes a domain or link on evidence that will expire. */
     final boolean isTemporary;
 
@@ -46,6 +54,10 @@ final class ExclusionPolicy {
 
     private final BitSet lastResorts;
 
+    // Of the TrustRegistry, which replaces them instead of changing them.
+    private final BitSet commonLastResorts;
+    private final BitSet commonExclusions;
+
     /** The last resorts that a search avoids only at some of their ports, and those ports. */
     private final Map<Integer, BitSet> suspectPortsByRegion = new TreeMap<>();
 
@@ -57,6 +69,9 @@ final class ExclusionPolicy {
     /** The number of {@link #levels} that avoid one of {@link #suspects}. */
     private final int suspectLevelCount;
 
+    /** The suspects, or the domains at the impairments of the flow's paths if they are more. */
+    private final int[] faults;
+
     private boolean admitsFaultyLinks;
     private int level;
 
@@ -64,10 +79,20 @@ final class ExclusionPolicy {
         TrustRegistry trust = parent.trust();
         topology = parent.topology();
         linkFaults = trust.getLinkFaults();
-        excludedDomains = (BitSet)
-                parent.network().addDrainedDomains(trust.getExcludedLeaves()).clone();
-        lastResorts = (BitSet) trust.getLastResortLeaves().clone();
+        commonExclusions = trust.getExcludedLeaves();
+        commonLastResorts = trust.getLastResortLeaves();
+        excludedDomains =
+                (BitSet) parent.network().addDrainedDomains(commonExclusions).clone();
+        lastResorts = (BitSet) commonLastResorts.clone();
         FailureHistory history = FailureHistory.refreshHistory(parent, scores, flow, nowNs);
+        if (history == null && lastResorts.isEmpty() && !topology.hasRegions() && !hasImpairedPath(flow)) {
+            isTemporary = false;
+            suspects = IntArrays.EMPTY_ARRAY;
+            faults = suspects;
+            suspectLevelCount = 1;
+            levels.add(ONLY_LEVEL);
+            return;
+        }
         boolean hasExclusions =
                 history != null && history.addAvoided(topology, excludedDomains, lastResorts, suspectLinks);
         lastResorts.stream()
@@ -103,11 +128,12 @@ final class ExclusionPolicy {
         impairingDomains.and(lastResorts);
         int faultCount = Math.max(suspects.length, impairingDomains.cardinality());
         List<Integer> regions = listPenalizedRegions(flow, impairingDomains);
-        addLevels(Arrays.copyOf(ranked, faultCount), regions, true);
+        faults = Arrays.copyOf(ranked, faultCount);
+        addLevels(faults, regions, true);
         // The fault may be deep inside a region, and every other path may need the link.
         boolean admitsSuspectLinks = topology.hasRegions() && faultCount > 0 && !suspectLinks.isEmpty();
         if (admitsSuspectLinks) {
-            addLevels(Arrays.copyOf(ranked, faultCount), regions, false);
+            addLevels(faults, regions, false);
         }
         suspectLevelCount = levels.size();
         if (!isOverdue) {
@@ -115,6 +141,17 @@ final class ExclusionPolicy {
             addLevel(NO_DOMAINS, List.of(), true);
             addLevel(NO_DOMAINS, List.of(), !admitsSuspectLinks || flow.isCompliant());
         }
+    }
+
+    private static boolean hasImpairedPath(Flow flow) {
+        for (Flow direction : flow.getDirections()) {
+            for (Path path : direction.getPaths()) {
+                if (path.findImpairment() != null) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private void avoidImpairment(Path path, BitSet impairingDomains, long nowNs) {
@@ -213,6 +250,13 @@ final class ExclusionPolicy {
         return levels.get(0).domains().get(domain);
     }
 
+    /** Returns whether the present search may use a domain that all flows avoided when the update began. */
+    boolean admitsDistrustedDomain() {
+        BitSet avoided = getAvoidedLeaves();
+        return !IntStream.concat(commonLastResorts.stream(), commonExclusions.stream())
+                .allMatch(avoided::get);
+    }
+
     boolean hasSuspect() {
         return suspects.length > 0;
     }
@@ -253,9 +297,24 @@ final class ExclusionPolicy {
         return avoidsMembers() ? avoided.get(0, topology.getDomainCount()) : avoided;
     }
 
-    /** Returns whether the search avoids something in or next to a region, and cannot name that as the cause of its failure. */
-    boolean hidesCause() {
-        return avoidsMembers() || (topology.hasRegions() && !suspectLinks.isEmpty());
+    /** Returns {@code refused}, unless the search has avoided something that it cannot name as the cause of its failure. */
+    Step.Refused explainRefusal(Step.Refused refused) {
+        String detail;
+        if (avoidsMembers() || (topology.hasRegions() && !suspectLinks.isEmpty())) {
+            // The search has taken those domains for the operator's exclude_domains.
+            detail = "paths may exist through a domain in a region that is unavailable for transit";
+        } else if (!suspectLinks.isEmpty() && refused.refusal().getReason() == RefusalReason.NO_PATH) {
+            detail = "paths may exist over a link next to which a domain has lost packets";
+        } else {
+            return refused;
+        }
+        return new Step.Refused(
+                Refusal.newBuilder()
+                        .setReason(RefusalReason.DOMAIN_UNAVAILABLE)
+                        .setDetail(detail)
+                        .build(),
+                refused.shortage(),
+                refused.hasReachedLimit());
     }
 
     private boolean avoidsMembers() {
@@ -277,6 +336,11 @@ final class ExclusionPolicy {
     /** Returns the domain with the highest penalty if the flow needs each of the suspects, or -1. */
     int findUnavoidableSuspect() {
         return hasSuspect() && level >= suspectLevelCount ? suspects[0] : -1;
+    }
+
+    /** Returns the domains that may have caused the flow's faults if it needs each of them, and otherwise none. */
+    int[] listUnavoidableFaults() {
+        return level >= suspectLevelCount ? faults : IntArrays.EMPTY_ARRAY;
     }
 
     /** Admits other last resorts, or returns false if no further search is allowed. */

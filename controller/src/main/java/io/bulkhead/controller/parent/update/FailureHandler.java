@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
 import io.bulkhead.controller.RouteCauseLog;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
@@ -19,10 +20,14 @@ import io.bulkhead.routing.BoundaryTopology;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes broken routes and paths out of service, has impaired ones replaced, and finds the flows that they affect. */
 public final class FailureHandler {
+    private static final int MAX_PENALIZED_DOMAIN_COUNT = 8;
+
     /** Hears of a route that no probe got through. Packets entered {@code domains[fromIndex]} and not {@code domains[toIndex]}. */
     public interface LossListener {
         void onProbesLost(Route route, int fromIndex, int toIndex, boolean hasWitness, long nowNs);
@@ -83,10 +88,11 @@ public final class FailureHandler {
             return;
         }
         context.parent.routes().locateFault(route, fromIndex, toIndex);
-        int[] suspects = listLeaves(route).listSuspects(fromIndex, toIndex);
+        // The routes of a cut have old paths and no probes, and need no suspects.
+        Supplier<int[]> suspects = Suppliers.memoize(() -> listLeaves(route).listSuspects(fromIndex, toIndex));
         if (route.getProbeWaitNs(nowNs)
                 > context.settings.deadlineNs() / 3 + context.parent.deadlines().getMedianLagNs() / 2) {
-            implicateDomains(route, suspects, nowNs);
+            implicateDomains(route, suspects.get(), nowNs);
         }
         for (Path path : route.paths) {
             FlowTask task = FlowTask.of(path.flow);
@@ -95,7 +101,7 @@ public final class FailureHandler {
             if (task.update == null ? isNew : task.update.generation == task.generation) {
                 task.failedUpdateCount += isNew ? 1 : 0;
                 long lostNs = computeLostTimeNs(path, route, nowNs) - computeStallNs(task.update, nowNs);
-                for (int domain : suspects) {
+                for (int domain : suspects.get()) {
                     FailureHistory.recordInterruption(
                             path.flow,
                             domain,
@@ -217,6 +223,35 @@ public final class FailureHandler {
                     .filter(path -> FlowTask.of(path.flow).update == null)
                     .forEach(path -> context.schedule.invalidateFlow(path.flow));
         }
+    }
+
+    /** Returns the IDs of the domains that a region asks the group above to route {@code flow} around. */
+    public List<String> listPenalizedDomainIds(Flow flow) {
+        BoundaryTopology topology = context.parent.topology();
+        FailureHistory history = FlowTask.of(flow).history;
+        if (history == null || context.parent.getTimeNs() >= history.escalatedUntilNs) {
+            return List.of();
+        }
+        return Arrays.stream(history.escalatedDomains)
+                .filter(domain -> domain != topology.getOutsideDomain())
+                .boxed()
+                .flatMap(domain -> topology.isMember(domain)
+                        ? Stream.of(topology.getLeafId(domain))
+                        : topology.listDomainIds(domain).stream())
+                .limit(MAX_PENALIZED_DOMAIN_COUNT)
+                .toList();
+    }
+
+    /** Takes the word of the flow's own region on which of its domains have failed that flow. */
+    void inheritPenalties(Flow flow, List<String> domainIds, long nowNs) {
+        BoundaryTopology topology = context.parent.topology();
+        domainIds.stream()
+                .limit(MAX_PENALIZED_DOMAIN_COUNT)
+                .filter(id -> topology.findOwner(id) == flow.source.getDomain())
+                .mapToInt(topology::findLeaf)
+                .distinct()
+                .forEach(domain -> FailureHistory.penalizeDomain(flow, domain, nowNs));
+        FlowTask.of(flow).getOrCreateHistory().inheritedUntilNs = nowNs + context.settings.deadlineNs() / 4;
     }
 
     private String describeSpan(Route route, int fromIndex, int toIndex) {

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
@@ -45,6 +46,15 @@ final class FailureHistory {
 
     private final Int2ObjectMap<Penalty> penalties = new Int2ObjectArrayMap<>(2);
     private final Int2LongMap linkFailureTimesNs = new Int2LongArrayMap();
+
+    /** In a region: until when the group above has to take the flow around {@link #escalatedDomains}. */
+    long escalatedUntilNs = Long.MIN_VALUE;
+
+    /** Empty again after a penalty's lifetime, and only then is the flow escalated again. */
+    int[] escalatedDomains = IntArrays.EMPTY_ARRAY;
+
+    /** Above a region: until when the paths that the region has placed count as impaired. */
+    long inheritedUntilNs = Long.MIN_VALUE;
 
     /** Each round of a region includes one of its own, so it has two deadlines. */
     static int getAllowedPenalty(boolean isRegion) {
@@ -111,7 +121,17 @@ final class FailureHistory {
     }
 
     int getMaxPenalty() {
-        return penalties.values().stream().mapToInt(Penalty::value).max().orElse(0);
+        int maxValue = 0;
+        for (Penalty penalty : penalties.values()) {
+            maxValue = Math.max(maxValue, penalty.value());
+        }
+        return maxValue;
+    }
+
+    static long countPenalizedDomains(Flow flow) {
+        return FlowTask.of(flow).history == null
+                ? 0
+                : listPenalizedDomains(flow).count();
     }
 
     /** Returns the domains that are last resorts for the flow, or worse. */
@@ -141,6 +161,7 @@ final class FailureHistory {
     }
 
     private void removeExpired(long nowNs) {
+        escalatedDomains = escalatedUntilNs < nowNs - DOMAIN_LIFETIME_NS ? IntArrays.EMPTY_ARRAY : escalatedDomains;
         linkFailureTimesNs.values().removeIf((long atNs) -> nowNs - atNs > LINK_LIFETIME_NS);
         penalties.values().removeIf(penalty -> nowNs - penalty.atNs() > DOMAIN_LIFETIME_NS);
     }
@@ -180,7 +201,7 @@ final class FailureHistory {
     }
 
     private boolean isEmpty() {
-        return penalties.isEmpty() && linkFailureTimesNs.isEmpty();
+        return penalties.isEmpty() && linkFailureTimesNs.isEmpty() && escalatedDomains.length == 0;
     }
 
     /** Returns whether it has excluded anything. */

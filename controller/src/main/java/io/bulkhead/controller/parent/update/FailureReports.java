@@ -73,7 +73,9 @@ public final class FailureReports {
         routes.addListener(new RouteTable.Listener() {
             @Override
             public void onRouteRemoved(Route route) {
-                querySequences.row(route).clear();
+                if (!querySequences.isEmpty()) {
+                    querySequences.row(route).clear();
+                }
                 repairableRoutes.remove(route);
             }
         });
@@ -122,12 +124,18 @@ public final class FailureReports {
         });
     }
 
-    /** {@code route} must cross {@code child}, whose word counts for no other. */
-    public void onRouteFailed(Child child, Route route, boolean isCurrent, long nowNs) {
+    /** Each of {@code failedRoutes} must cross {@code child}, whose word counts for no other. */
+    public void onRoutesFailed(Child child, List<Route> failedRoutes, boolean isCurrent, long nowNs) {
+        if (!failedRoutes.isEmpty()) {
+            String cause = "domain " + child.id + " reported their failure";
+            Prefetcher.forEachRoute(failedRoutes, route -> onRouteFailed(child, route, isCurrent, cause, nowNs));
+        }
+    }
+
+    private void onRouteFailed(Child child, Route route, boolean isCurrent, String cause, long nowNs) {
         // A source may only be passing on what a domain downstream said.
         int index = route.findDomainIndex(child.number);
         int toIndex = index == 0 ? route.links.length : Math.min(index + 1, route.links.length);
-        String cause = "domain " + child.id + " reported their failure";
         applyReport(child, route, index, toIndex, isCurrent, cause, nowNs);
         Session session = child.getSession();
         if (index == 0 && route.isInUse() && session != null) {

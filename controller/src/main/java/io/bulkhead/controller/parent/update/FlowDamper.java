@@ -80,6 +80,7 @@ final class FlowDamper {
     private static IngressStatus truncateStatus(IngressStatus status) {
         IngressStatus.Builder truncated = status.toBuilder()
                 .clearPaths()
+                .clearPenalizedDomains()
                 .addAllPaths(List.copyOf(status.getPathsList().subList(0, Math.min(2, status.getPathsCount()))));
         if (status.hasRefusal()) {
             truncated.getRefusalBuilder().clearDetail();

@@ -53,15 +53,10 @@ final class FlowDemand extends Demand {
     @Override
     protected void configureReserve(Reserve.Builder reserve) {
         Update running = getUpdate();
-        reserve.setIsPinned(running.spec.getPinned())
+        reserve.setIsPinned(running.isPinned)
                 .setExcludesImpairedLinks(running.excludesImpairedLinks)
                 .setAvoidsFaultyLinks(running.avoidsFaultyLinks);
         running.pinnedLegIds.forEach(reserve::addPinnedLegIds);
-    }
-
-    @Override
-    protected boolean seeksPairBeforeSinglePath() {
-        return update != null && !update.isSinglePath && flow.isDiverse() && flow.lacksUsablePath();
     }
 
     @Override

@@ -27,7 +27,7 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
 
     private final EngineContext context;
     private final ParentContext parent;
-    private final Refusals refusals;
+    private final RefusalPolicy refusals;
     private final RefusalWatch<FlowDemand> watch;
     private boolean isWarmingUp = true;
     private long linksConfirmedNs = Long.MIN_VALUE;
@@ -35,7 +35,7 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
     private long retryCount;
     private long nextUnsubscribeNs = Long.MIN_VALUE;
 
-    FlowDemands(EngineContext context, Refusals refusals, Allocator.Listener<FlowDemand> listener) {
+    FlowDemands(EngineContext context, RefusalPolicy refusals, Allocator.Listener<FlowDemand> listener) {
         this.context = context;
         this.refusals = refusals;
         parent = context.parent;
@@ -169,6 +169,7 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
             FlowDemand demand, Step.Refused refused, long seenVersion, boolean isTemporary, Relief relief, long nowNs) {
         FlowTask.of(demand.flow).demand = demand;
         demand.update = null;
+        context.window.releaseSlot(FlowTask.of(demand.flow));
         long lifetimeNs = isTemporary
                 ? context.settings.deadlineNs() / 4
                 : parent.environment().getRandom().nextLong(MIN_REFUSAL_LIFETIME_NS, MIN_REFUSAL_LIFETIME_NS * 3 / 2);

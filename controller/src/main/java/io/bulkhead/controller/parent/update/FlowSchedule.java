@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import com.google.common.collect.Iterables;
 import io.bulkhead.controller.parent.allocation.RefusalWatch.Relief;
 import io.bulkhead.controller.parent.state.DiversityGroup;
 import io.bulkhead.controller.parent.state.Flow;
@@ -20,6 +21,7 @@ final class FlowSchedule {
     private final PriorityQueue<Postponement> postponements =
             new PriorityQueue<>(Comparator.comparingLong(Postponement::resumeNs));
     private List<Flow> scheduledFlows = new ArrayList<>();
+    private Consumer<Flow> reconciler = flow -> {};
 
     FlowSchedule(FlowLog log) {
         this.log = log;
@@ -82,15 +84,28 @@ final class FlowSchedule {
         scheduleFlow(flow);
     }
 
-    void drainFlows(Consumer<Flow> consumer) {
+    void setReconciler(Consumer<Flow> reconciler) {
+        this.reconciler = reconciler;
+    }
+
+    void reconcileFlows() {
         while (!scheduledFlows.isEmpty()) {
             List<Flow> drained = scheduledFlows;
             scheduledFlows = new ArrayList<>();
-            Prefetcher.forEach(drained, flow -> flow, flow -> {
-                FlowTask.of(flow).isScheduled = false;
-                consumer.accept(flow);
-            });
+            Prefetcher.forEach(drained, flow -> flow, (unused, flow) -> reconcileFlow(flow));
         }
+    }
+
+    /** Reconciles a flow that has just been scheduled, while it is still in the processor's cache. */
+    void reconcileFlowEarly(Flow flow) {
+        if (Iterables.getLast(scheduledFlows, null) == flow) {
+            reconcileFlow(scheduledFlows.remove(scheduledFlows.size() - 1));
+        }
+    }
+
+    private void reconcileFlow(Flow flow) {
+        FlowTask.of(flow).isScheduled = false;
+        reconciler.accept(flow);
     }
 
     boolean isEmpty() {

@@ -55,7 +55,7 @@ final class FlowTask implements Flow.Attachment {
     @Nullable
     FailureHistory history;
 
-    /** Set by {@link Mover}; read through {@link #findMove}. */
+    /** Set by {@link MigrationScheduler}; read through {@link #findMove}. */
     @Nullable
     Move move;
 
@@ -89,6 +89,9 @@ final class FlowTask implements Flow.Attachment {
     /** The latest search for a flow with an invalid path found nothing. */
     boolean lacksReplacement;
 
+    /** It has lost paths by {@link PreemptionEvents#withdrawPaths}, and seeks no others yet. */
+    boolean isYielding;
+
     // Of a direction, for HealthTracker: what the domains of its endpoints have found.
     @Nullable
     FlowHealth sourceHealth;
@@ -108,6 +111,11 @@ final class FlowTask implements Flow.Attachment {
 
     /** No update starts before this time, so that refused flows can take the capacity that the last one held. */
     long pausedUntilNs = Long.MIN_VALUE;
+
+    // For RequestWindow.
+    long admittedRevision;
+    boolean awaitsWindow;
+    RequestWindow.@Nullable Slot windowSlot;
 
     // For FlowDamper.
     long dampedRevision = -1;

@@ -16,6 +16,7 @@ import io.bulkhead.replication.StoreContents;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes the evidence that contradicts a flow's state and paths, and says so where nothing is known. */
@@ -95,12 +96,15 @@ public final class HealthTracker {
                     deadlines.getRunningTimeNs(child.getSilentSinceNs(nowNs)) > graceNs + context.settings.deadlineNs();
             if (isSilent != silentChildren.get(child.number)) {
                 silentChildren.set(child.number, isSilent);
-                child.ingressFlows.forEach(direction -> refreshHealth(direction.owner));
+                // After a restart all children may be late at once, and their Hellos would wait for the rewrite of
+                // every flow.
+                Consumer<Flow> refresher = child.hasHadSession() ? this::refreshHealth : outdatedFlows::add;
+                child.ingressFlows.forEach(direction -> refresher.accept(direction.owner));
             }
             if (context.parent.trust().isQuarantined(child.number) != quarantinedChildren.get(child.number)) {
                 quarantinedChildren.flip(child.number);
                 child.ingressFlows.forEach(direction -> outdatedFlows.add(direction.owner));
-                context.parent.routes().getRoutes().stream()
+                context.parent.routes().copyRoutesInDomain(child.number).stream()
                         .filter(route -> route.findDomainIndex(child.number) > 0)
                         .forEach(route -> route.paths.forEach(path -> outdatedFlows.add(path.flow)));
             }

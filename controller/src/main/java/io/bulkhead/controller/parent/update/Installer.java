@@ -37,6 +37,8 @@ final class Installer implements RouteVerifier.Listener<Update> {
         final Int2ObjectMap<IntList> roundsByDomain = new Int2ObjectOpenHashMap<>();
         private final List<Update> completedUpdates = new ArrayList<>();
 
+        long startNs;
+
         void addDomain(Child child, Session session) {
             rounds.addDomain(child.number);
             roundsByDomain
@@ -63,7 +65,11 @@ final class Installer implements RouteVerifier.Listener<Update> {
                     rounds.addAnswer(round, child.number, LegAnswer.getDefaultInstance());
                 }
             });
-            Prefetcher.forEach(completedUpdates, update -> update.flow, update -> onHopsApplied(update, child.number));
+            long excessWaitNs = context.parent.deadlines().getExcessWaitNs(startNs);
+            Prefetcher.forEach(
+                    completedUpdates,
+                    update -> update.flow,
+                    (update, flow) -> onHopsApplied(update, child.number, excessWaitNs));
             completedUpdates.clear();
         }
 
@@ -79,21 +85,16 @@ final class Installer implements RouteVerifier.Listener<Update> {
     private final ActiveUpdates updates;
     private final Committer committer;
     private final FailureHandler failures;
-    private final UpdateTimeouts timeouts;
+
     private final List<Update> verifiedUpdates = new ArrayList<>();
     private HopBatch openBatch = new HopBatch();
 
-    Installer(
-            EngineContext context,
-            ActiveUpdates updates,
-            Committer committer,
-            FailureHandler failures,
-            UpdateTimeouts timeouts) {
+    Installer(EngineContext context, ActiveUpdates updates, Committer committer, FailureHandler failures) {
         this.context = context;
         this.updates = updates;
         this.committer = committer;
         this.failures = failures;
-        this.timeouts = timeouts;
+
         verifier = new RouteVerifier<>(context.parent, this);
     }
 
@@ -122,7 +123,8 @@ final class Installer implements RouteVerifier.Listener<Update> {
             verifyUpdate(update, nowNs);
             return;
         }
-        hopDomains.forEach((int domain) -> awaitHops(update, domain));
+        hopDomains.forEach((int domain) -> awaitHops(update.flow, domain));
+        openBatch.startNs = nowNs;
         openBatch.preparedUpdates.add(update);
         update.awaitHops(openBatch.rounds.closeRound(openBatch));
     }
@@ -166,34 +168,42 @@ final class Installer implements RouteVerifier.Listener<Update> {
     }
 
     /** The hops travel in the same Commands as the release, so the domain never sees the capacity as free. */
-    private void awaitHops(Update update, int domain) {
+    private void awaitHops(Flow flow, int domain) {
         Child child = context.children.getChild(domain);
         // The end of a session ends the updates that hold anything in it.
         Session session = Objects.requireNonNull(child.getSession());
-        for (Flow direction : update.flow.getDirections()) {
-            if (domain != direction.source.getDomain()) {
-                session.getOutbox().addReleasedHolds(direction.key);
-            }
+        releaseHold(flow, domain, session);
+        if (flow.getReverse() != null) {
+            releaseHold(flow.getReverse(), domain, session);
         }
         openBatch.addDomain(child, session);
     }
 
-    private void onHopsApplied(Update update, int lastDomain) {
+    private static void releaseHold(Flow direction, int domain, Session session) {
+        if (domain != direction.source.getDomain()) {
+            session.getOutbox().addReleasedHolds(direction.key);
+        }
+    }
+
+    private void onHopsApplied(Update update, int lastDomain, long excessWaitNs) {
         if (update.getPhase() == Update.Phase.PREPARING) {
-            timeouts.chargeRound(update, lastDomain);
+            update.demand.chargeDomain(lastDomain, excessWaitNs);
             verifyUpdate(update, context.parent.getTimeNs());
         }
     }
 
     private void verifyUpdate(Update update, long nowNs) {
         update.enterPhase(Update.Phase.VERIFYING, nowNs);
-        context.timeline.recordPhase(update.flow, RerouteTimeline.Phase.PREPARED, nowNs);
+        context.timeline.recordPhase(update.task, RerouteTimeline.Phase.PREPARED, nowNs);
         for (Path path : update.newPaths) {
             if (path.route != null && !isProven(path.route, update)) {
                 verifier.verifyRoute(path.route, update, nowNs);
             }
         }
         commitIfVerified(update);
+        if (isWaiting(update) && update.generation == update.task.generation) {
+            context.log.writeOffer(update.flow, update.revision, update.newPaths, context.parent.batch());
+        }
     }
 
     private static boolean isProven(Route route, Update update) {
@@ -227,13 +237,13 @@ final class Installer implements RouteVerifier.Listener<Update> {
 
     /** Commits the updates for which a probe has arrived since the last call, if they await no other. */
     void commitVerifiedUpdates() {
-        Prefetcher.forEach(verifiedUpdates, update -> update.flow, this::commitIfVerified);
+        Prefetcher.forEach(verifiedUpdates, update -> update.flow, (update, flow) -> commitIfVerified(update));
         verifiedUpdates.clear();
     }
 
     private void commitIfVerified(Update update) {
         // An update of an older generation is cancelled when its flow is reconciled.
-        if (!isWaiting(update) || update.generation != FlowTask.of(update.flow).generation) {
+        if (!isWaiting(update) || update.generation != update.task.generation) {
             return;
         }
         for (Path path : update.newPaths) {

@@ -5,6 +5,7 @@ import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.protocol.PathRecord;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +19,13 @@ public final class Move {
         EVACUATE,
         /** Paths that are shorter than the present ones. */
         SHORTEN,
+        /** As many paths as the flow has, that avoid some boundary links. They may be longer. */
+        RELOCATE,
         /** Compliant paths for a pinned flow that has lost some. */
         RESTORE
     }
+
+    private static final BitSet NONE = new BitSet(0);
 
     public final Flow flow;
     final Goal goal;
@@ -33,6 +38,9 @@ public final class Move {
     final @Nullable Path survivor;
 
     private final List<Path> oldPaths;
+
+    private BitSet excludedLinks = NONE;
+    private BitSet excludedLastResorts = NONE;
 
     /** Why the search found no paths. */
     public @Nullable Refusal refusal;
@@ -63,8 +71,18 @@ public final class Move {
         return new Move(flow, Goal.EVACUATE, spec, hasSurvivor ? avoiding.get(0) : null);
     }
 
-    /** Gives the search of {@code update} this move's survivor and number of paths. */
+    /** The paths cross none of {@code avoidedLinks}, and no transit domain of {@code lastResorts}. */
+    public static Move createRelocation(Flow flow, BitSet avoidedLinks, BitSet lastResorts) {
+        Move move = new Move(flow, Goal.RELOCATE);
+        move.excludedLinks = avoidedLinks;
+        move.excludedLastResorts = lastResorts;
+        return move;
+    }
+
+    /** Gives the search of {@code update} this move's exclusions, survivor and number of paths. */
     void configureUpdate(Update update) {
+        excludedLinks.stream().forEach(update.exclusions::excludeLink);
+        excludedLastResorts.stream().filter(update.exclusions::isLastResort).forEach(update.exclusions::excludeDomain);
         if (goal != Goal.RESTORE) {
             update.survivor = survivor;
             update.isSinglePath = oldPaths.size() == 1;

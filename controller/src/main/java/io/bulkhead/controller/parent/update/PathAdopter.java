@@ -155,9 +155,13 @@ final class PathAdopter {
         if (inherited.getFormerKeys().contains(surveyed.getRequest().getFlowKey())) {
             return true;
         }
-        boolean isConfirmed = !inherited.needsAssignment
-                && (!direction.isDeleteRequested() || inherited.ownsAdoptedEntry || hasActivePath(direction, surveyed));
-        return hasProvisionalKey(surveyed) && (isConfirmed || !StateRecovery.isUnsurveyed(direction));
+        if (!hasProvisionalKey(surveyed)) {
+            return false;
+        }
+        // A match does not tell a deleted flow from a successor that the log lacks, so the parent must decide.
+        return direction.isDeleteRequested()
+                ? !inherited.needsAssignment && (inherited.ownsAdoptedEntry || hasActivePath(direction, surveyed))
+                : !inherited.needsAssignment || !StateRecovery.isUnsurveyed(direction);
     }
 
     private static boolean hasProvisionalKey(SurveyedFlow surveyed) {

@@ -11,7 +11,7 @@ import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.LegProperties;
 import io.bulkhead.protocol.PathRecord;
 import java.util.Collections;
-import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -23,7 +23,7 @@ public final class PathValidator {
         this.context = context;
     }
 
-    /** The path has at least the latency and the shared SRLGs of {@code actual}. */
+    /** The path has the latency and the shared SRLGs of {@code actual}, or at least those if that is incomplete. */
     public void correctPath(Path path, LegProperties actual) {
         FlowTask task = FlowTask.of(path.flow);
         if (task.uninspectedPaths.contains(path)) {
@@ -38,22 +38,23 @@ public final class PathValidator {
             // A region has named other domains for its leg.
             rejectPath(path);
         }
-        int latencyUs = actual.getLatencyUs();
-        List<Integer> sharedSrlgs = actual.getSharedSrlgsList();
         PathRecord record = path.getRecord();
+        LegProperties minimum = actual.getIsComplete() ? LegProperties.getDefaultInstance() : toProperties(record);
+        int latencyUs = Math.max(actual.getLatencyUs(), minimum.getLatencyUs());
+        int firstLegLatencyUs = Math.max(actual.getFirstLegLatencyUs(), minimum.getFirstLegLatencyUs());
+        SortedSet<Integer> allSrlgs = new TreeSet<>(actual.getSharedSrlgsList());
+        allSrlgs.addAll(minimum.getSharedSrlgsList());
         if (path.getState() != PathState.LIVE
-                || (latencyUs <= record.getLatencyUs()
-                        && actual.getFirstLegLatencyUs() <= record.getFirstLegLatencyUs()
-                        && record.getSharedSrlgsList().containsAll(sharedSrlgs))) {
+                || (latencyUs == record.getLatencyUs()
+                        && firstLegLatencyUs == record.getFirstLegLatencyUs()
+                        && allSrlgs.equals(Set.copyOf(record.getSharedSrlgsList())))) {
             return;
         }
-        SortedSet<Integer> allSrlgs = new TreeSet<>(sharedSrlgs);
-        allSrlgs.addAll(record.getSharedSrlgsList());
         context.paths.correctRecord(
                 path,
                 record.toBuilder()
-                        .setLatencyUs(Math.max(latencyUs, record.getLatencyUs()))
-                        .setFirstLegLatencyUs(Math.max(actual.getFirstLegLatencyUs(), record.getFirstLegLatencyUs()))
+                        .setLatencyUs(latencyUs)
+                        .setFirstLegLatencyUs(firstLegLatencyUs)
                         .clearSharedSrlgs()
                         .addAllSharedSrlgs(allSrlgs)
                         .build());
@@ -65,6 +66,14 @@ public final class PathValidator {
                 .anyMatch(other -> !Collections.disjoint(other.getRecord().getSharedSrlgsList(), allSrlgs))) {
             rejectPath(path);
         }
+    }
+
+    private static LegProperties toProperties(PathRecord record) {
+        return LegProperties.newBuilder()
+                .setLatencyUs(record.getLatencyUs())
+                .setFirstLegLatencyUs(record.getFirstLegLatencyUs())
+                .addAllSharedSrlgs(record.getSharedSrlgsList())
+                .build();
     }
 
     /** An update in progress relies on the earlier properties of its survivor, so the check is repeated after it. */

@@ -23,7 +23,7 @@ final class PendingFlows {
     private final Deadlines deadlines;
     private final AbstractNetwork network;
     private final TrustRegistry trust;
-    private final Refusals refusals;
+    private final RefusalPolicy refusals;
     private final DelayQueue<Flow> watchedFlows;
 
     /** Flows that lost a path and have an endpoint in a proven liar, which can fail each repair again. */
@@ -35,7 +35,7 @@ final class PendingFlows {
     /** At a check, a flow's attempt to avoid a late transit region may only just have begun. */
     private final DelayQueue<Flow> secondChecks;
 
-    PendingFlows(ParentContext parent, Refusals refusals) {
+    PendingFlows(ParentContext parent, RefusalPolicy refusals) {
         children = parent.children();
         deadlines = parent.deadlines();
         network = parent.network();
@@ -84,8 +84,11 @@ final class PendingFlows {
         // A region that has handed the flow up has nothing to report until this group's update ends.
         if (source.isRegion
                 && task.update == null
+                && !task.awaitsWindow
                 && (flow.isDeleteRequested() ? !flow.isRemoved() && !task.isIngressSilent : flow.isDelegated())
                 && !source.hasUnreachableDomain()
+                && !network.isJoining(source, nowNs)
+                && !StateRecovery.isUnsurveyed(flow)
                 && deadlines.getWaitNs(Math.max(source.getLastFlowStatusNs(), task.updateEndNs)) > checkIntervalNs) {
             trust.markSlow(source.number, nowNs);
         }
@@ -112,10 +115,11 @@ final class PendingFlows {
         return flow.getState() == FlowState.PENDING && flow.isVisible();
     }
 
-    /** A transit region is barred for a flow only after several timeouts. It is the cause once an attempt to avoid it has failed. */
+    /** A transit region is excluded for a flow only after several timeouts. It is the cause once an attempt to avoid it has failed. */
     private boolean isDelaying(Child region, Flow flow, long nowNs) {
         if (flow.hasEndpointIn(region.number)) {
-            return isSlowOrDistrusted(region, nowNs) || omitsDomains(region);
+            return isSlowOrDistrusted(region, nowNs)
+                    || (omitsDomains(region) && !network.isJoining(region, nowNs) && isFailingAtLastResort(flow));
         }
         FlowTask task = FlowTask.of(flow);
         Update update = task.update;
@@ -123,6 +127,14 @@ final class PendingFlows {
                 ? task.failedUpdateCount > 1 && FailureHistory.getPenalty(flow, region.number) > 0
                 : update.hasDomain(region.number) && update.exclusions.isLastResort(region.number);
         return isNeeded && isSlowOrDistrusted(region, nowNs);
+    }
+
+    /** In a storm most flows are pending for over a deadline, and a faulty domain that they can avoid is not the cause. */
+    private static boolean isFailingAtLastResort(Flow flow) {
+        FlowTask task = FlowTask.of(flow);
+        return task.update == null
+                ? task.failedUpdateCount > 1 && task.resumeNs != FlowTask.NOT_POSTPONED
+                : task.failedUpdateCount > 0 && task.update.exclusions.admitsDistrustedDomain();
     }
 
     private boolean isSlowOrDistrusted(Child child, long nowNs) {

@@ -26,14 +26,14 @@ final class Reconciler {
     }
 
     /** A flow that depended on its source domain's answer, in one generation. */
-    private record Wait(Flow flow, int generation, long epoch) {}
+    private record Wait(Flow flow, int generation, long epoch, long startNs) {}
 
     private final EngineContext context;
     private final ActiveUpdates updates;
     private final FlowDemands demands;
     private final Committer committer;
     private final Retirer retirer;
-    private final Refusals refusals;
+    private final RefusalPolicy refusals;
     private final HealthTracker health;
     private final UnknownPaths unknownPaths;
     private final GroupMembers members;
@@ -48,7 +48,7 @@ final class Reconciler {
             FlowDemands demands,
             Committer committer,
             Retirer retirer,
-            Refusals refusals,
+            RefusalPolicy refusals,
             HealthTracker health) {
         this.context = context;
         this.updates = updates;
@@ -60,12 +60,16 @@ final class Reconciler {
         members = new GroupMembers(context);
         unknownPaths = new UnknownPaths(context, committer);
         waits = new DelayQueue<>(context.settings.endpointTimeoutNs());
+        context.schedule.setReconciler(flow -> reconcileFlow(flow, context.parent.getTimeNs()));
     }
 
     void reconcileFlows(long nowNs) {
         unknownPaths.expireWithdrawals(nowNs);
-        context.schedule.drainFlows(flow -> reconcileFlow(flow, nowNs));
-        waits.drainDue(nowNs, this::expireWait);
+        context.schedule.reconcileFlows();
+        context.window.admitWaitingFlows(nowNs);
+        context.schedule.reconcileFlows();
+        long timeoutNs = context.settings.endpointTimeoutNs();
+        waits.drainDue(context.parent.deadlines().findStartNs(timeoutNs) + timeoutNs, this::expireWait);
     }
 
     private void reconcileFlow(Flow flow, long nowNs) {
@@ -104,16 +108,23 @@ final class Reconciler {
 
     private Need advanceFlow(Flow flow, FlowTask task, long nowNs) {
         if (flow.isDeleteRequested()) {
+            context.window.releaseSlot(task);
             if (flow.getState() != FlowState.DELETED) {
                 flow.getDirections().forEach(committer::sendRemoval);
-                waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
+                waits.add(new Wait(flow, task.generation, flow.getEpoch(), nowNs), nowNs);
                 // It may have been superseded while it waited only for its own predecessor.
                 retirer.completeDelete(flow);
             }
             return Need.NONE;
         }
+        if (flow.isPreemptible() && context.preemptionListener != null) {
+            context.preemptionListener.onPreemptibleFlow(flow);
+        }
+        if (task.isYielding) {
+            return Need.NONE;
+        }
         if (FlowTask.findUnsurveyedChild(flow) != null) {
-            waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
+            waits.add(new Wait(flow, task.generation, flow.getEpoch(), nowNs), nowNs);
             return Need.NONE;
         }
         if (!flow.isAligned() && flow.findAwaitedDirection() == null && !task.isSuspended()) {
@@ -121,6 +132,7 @@ final class Reconciler {
         }
         unknownPaths.withdrawIfDue(flow, nowNs);
         if (flow.isCompliant()) {
+            context.window.releaseSlot(task);
             task.compliantSinceNs = nowNs;
             task.hasLostUpdateToRequest = false;
             task.demandedNs = FlowTask.NOT_DEMANDED;
@@ -131,6 +143,9 @@ final class Reconciler {
         if (!flow.isRoutedHere() || (flow.hasInvalidPath() && withdrawOverbookedPaths(flow, task))) {
             return Need.NONE;
         }
+        if (!context.window.admitFlow(flow, task, nowNs)) {
+            return Need.NONE;
+        }
         if (isAwaitingSource(flow)) {
             awaitSource(flow, task, nowNs);
             // A commit that this leader has sent has its capacity already.
@@ -139,7 +154,7 @@ final class Reconciler {
             return isRepairLater ? Need.CAPACITY : Need.NONE;
         }
         if (members.mustWait(flow)) {
-            waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
+            waits.add(new Wait(flow, task.generation, flow.getEpoch(), nowNs), nowNs);
             return Need.NONE;
         }
         if (PinnedPaths.isPinned(flow) && task.findMove() == null) {
@@ -174,7 +189,10 @@ final class Reconciler {
     private boolean leaveImpairedPaths(Flow flow, FlowTask task) {
         task.isAligning = false;
         List<Path> paths = flow.getPaths();
-        List<Path> unimpairedPaths = FlowRules.listUnimpairedPaths(flow);
+        boolean isEscalated = task.history != null
+                && context.parent.getTimeNs() < task.history.inheritedUntilNs
+                && paths.get(0).isPlacedByChild();
+        List<Path> unimpairedPaths = isEscalated ? List.of() : FlowRules.listUnimpairedPaths(flow);
         if (unimpairedPaths.size() == paths.size()
                 || !flow.isRoutedHere()
                 || flow.findAwaitedDirection() != null
@@ -224,7 +242,7 @@ final class Reconciler {
             }
             committer.delegateFlow(flow);
         }
-        waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
+        waits.add(new Wait(flow, task.generation, flow.getEpoch(), nowNs), nowNs);
     }
 
     /** The flow's paths stay as they are: a timeout says nothing about what its ingress does. */
@@ -245,8 +263,12 @@ final class Reconciler {
             refusals.publishUnavailable(flow, unsurveyed, "has not described its paths since a loss of state");
         } else if (isUnchanged && !flow.isCompliant() && isAwaitingSource(flow)) {
             Flow awaited = flow.findAwaitedDirection();
-            refusals.publishUnavailable(
-                    flow, context.children.getSource(awaited == null ? flow : awaited), "has not answered");
+            Child source = context.children.getSource(awaited == null ? flow : awaited);
+            if (context.parent.deadlines().getEndpointWaitNs(source, wait.startNs()) > refusals.getSilenceLimitNs()) {
+                refusals.publishUnavailable(flow, source, "has not answered");
+            } else {
+                waits.add(wait, context.parent.getTimeNs());
+            }
         }
     }
 

@@ -3,7 +3,7 @@ package io.bulkhead.controller.parent.update;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import io.bulkhead.allocation.Shortage;
+import io.bulkhead.allocation.CapacityDeficit;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Flow;
@@ -88,7 +88,7 @@ final class RegionRouteLimits implements RouteTable.Listener {
     }
 
     /** Returns the refusal of {@code flow}, which is tried again once a route has left {@code region}. */
-    Step.Refused refuseFlow(Flow flow, Child region, Shortage shortage) {
+    Step.Refused refuseFlow(Flow flow, Child region, CapacityDeficit shortage) {
         refusedFlowsByRegion.put(region.number, flow);
         return new Step.Refused(
                 Refusal.newBuilder()

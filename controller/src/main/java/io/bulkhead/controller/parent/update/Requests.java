@@ -27,7 +27,11 @@ public final class Requests {
     }
 
     /** Replaces the flows of the request's ID by those of {@code request}, all with one revision, and returns that. */
-    public long putRequest(FlowSpec request) {
+    public long putRequest(FlowSpec describedRequest) {
+        String description = describedRequest.getDescription();
+        FlowSpec request = description.isEmpty()
+                ? describedRequest
+                : describedRequest.toBuilder().clearDescription().build();
         long revision = context.parent.counters().issueRevision();
         List<FlowSpec> specs = Receivers.listFlows(request);
         for (Flow flow : context.parent.flows().listByRequestId(request.getId())) {
@@ -40,13 +44,21 @@ public final class Requests {
         }
         for (FlowSpec spec : specs) {
             Flow flow = context.parent.flows().findById(spec.getId());
-            if (flow != null && !flow.isDeleteRequested() && FlowOverlay.hasSameMatches(flow.getSpec(), spec)) {
+            if (flow == null || flow.isDeleteRequested() || !FlowOverlay.hasSameMatches(flow.getSpec(), spec)) {
+                flow = createFlow(spec, revision);
+            } else if (!changesOnlyDescription(flow, spec, description)) {
                 modifyFlow(flow, spec, revision);
-            } else {
-                createFlow(spec, revision);
             }
+            context.log.publishDescription(flow, description, revision);
         }
         return revision;
+    }
+
+    /** Such a put starts no update. A flow that an orphan has superseded needs one. */
+    private static boolean changesOnlyDescription(Flow flow, FlowSpec spec, String description) {
+        return !description.equals(flow.getDescription())
+                && spec.equals(flow.getSpec())
+                && !StateRecovery.isSuperseded(flow);
     }
 
     /** Returns the new revision. */
@@ -62,7 +74,7 @@ public final class Requests {
     }
 
     /** Adds a flow with a new match, in place of any that has its ID. */
-    private void createFlow(FlowSpec spec, long revision) {
+    private Flow createFlow(FlowSpec spec, long revision) {
         Flow predecessor = context.parent.flows().findById(spec.getId());
         if (predecessor != null) {
             context.log.keepHistoryEntry(predecessor);
@@ -72,6 +84,7 @@ public final class Requests {
         Flow flow = context.requests.addFlow(spec);
         modifyFlow(flow, spec, revision);
         flow.getDirections().forEach(context.creationListener);
+        return flow;
     }
 
     /** {@code spec} must have the flow's match. */

@@ -13,7 +13,7 @@ final class RerouteTimeline {
     private static final long QUIET_NS = 3_000 * Timing.MS;
 
     private static final int MAX_MS = 20_000;
-    private static final double[] QUANTILES = {0.01, 0.5, 0.99};
+    private static final double[] QUANTILES = {0.01, 0.5, 0.9, 0.99, 1};
 
     enum Phase {
         REPORTED,
@@ -47,18 +47,23 @@ final class RerouteTimeline {
             Arrays.fill(totalCounts, 0);
         }
         lastFailureNs = nowNs;
-        if (FlowTask.of(flow).timelineNumber != number) {
-            FlowTask.of(flow).timelineNumber = number;
-            FlowTask.of(flow).passedPhases = 0;
+        FlowTask task = FlowTask.of(flow);
+        if (task.timelineNumber != number) {
+            task.timelineNumber = number;
+            task.passedPhases = 0;
         }
-        recordPhase(flow, Phase.REPORTED, nowNs);
+        recordPhase(task, Phase.REPORTED, nowNs);
     }
 
     void recordPhase(Flow flow, Phase phase, long nowNs) {
+        recordPhase(FlowTask.of(flow), phase, nowNs);
+    }
+
+    void recordPhase(FlowTask task, Phase phase, long nowNs) {
         int bit = 1 << phase.ordinal();
-        if (number > 0 && FlowTask.of(flow).timelineNumber == number && (FlowTask.of(flow).passedPhases & bit) == 0) {
+        if (number > 0 && task.timelineNumber == number && (task.passedPhases & bit) == 0) {
             // A planned commit skips phases, which a later request of the flow must not fill in.
-            FlowTask.of(flow).passedPhases |= phase == Phase.COMMITTED ? -1 : bit;
+            task.passedPhases |= phase == Phase.COMMITTED ? -1 : bit;
             countsByMs[phase.ordinal()][(int) Math.max(0, Math.min(MAX_MS, (nowNs - startNs) / Timing.MS))]++;
             totalCounts[phase.ordinal()]++;
         }

@@ -137,13 +137,18 @@ final class Retirer {
         if (direction.isDelegated() && !direction.isAwaitingIngress()) {
             // A domain that keeps a version which the parent has given up sees no need to route the flow.
             boolean isRefused = status.hasRefusal() || unknownKind == UnknownPaths.Kind.INTERIOR;
+            if (status.getPenalizedDomainsCount() > 0 && !direction.isRefusedByDomain()) {
+                failures.inheritPenalties(flow, status.getPenalizedDomainsList(), nowNs);
+            }
             isChanged |= isRefused != direction.isRefusedByDomain();
             paths.setRefusedByDomain(direction, isRefused);
         }
 
         // One status can show both the loss of a delegated flow's paths and their partial repair.
         boolean isPartlyRepaired = direction.isRefusedByDomain() && flow.getState() == FlowState.INSTALLED;
-        if ((!isReplaced || isPartlyRepaired) && livePaths.size() < previousPaths.size()) {
+        if ((!isReplaced || isPartlyRepaired)
+                && livePaths.size() < previousPaths.size()
+                && !FlowTask.of(flow).isYielding) {
             failures.onPathLost(flow, nowNs);
         } else if (isChanged || (FlowTask.of(flow).update != null && UnknownPaths.isWithdrawalUrgent(direction))) {
             context.schedule.invalidateFlow(flow);
@@ -155,6 +160,10 @@ final class Retirer {
             context.log.publishRepair(flow, nowNs);
         } else if (isChanged && (isReplaced || !isInstalled || flow.isCompliant())) {
             context.log.publishFlow(flow);
+        }
+        // A complete repair changes no state that clients see, so it need not wait for the other inputs of the step.
+        if (isAdopted && isInstalled && flow.getGroup() == null && flow.isVisible() && flow.isCompliant()) {
+            context.schedule.reconcileFlowEarly(flow);
         }
     }
 
@@ -203,6 +212,16 @@ final class Retirer {
                     paths.correctRecord(path, record);
                     context.log.publishFlow(direction.owner);
                 }
+            } else if (path != null
+                    && live.getNeedsNoStandby()
+                    && direction.isLocal()
+                    && direction.isDiverse()
+                    && !path.getRecord().getNeedsNoStandby()) {
+                // The domain will ask for no second path, so the flow must not wait for that.
+                paths.correctRecord(
+                        path,
+                        path.getRecord().toBuilder().setNeedsNoStandby(true).build());
+                context.log.publishFlow(direction.owner);
             }
             if (path != null
                     && isSelectable(path, isAnswer)

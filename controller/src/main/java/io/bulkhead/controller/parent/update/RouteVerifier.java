@@ -23,6 +23,9 @@ public final class RouteVerifier<T> {
     /** A switch may still drop the first probe after its barrier reply, so the first repeats come soon. */
     private static final long FIRST_PROBE_INTERVAL_NS = 50 * Timing.MS;
 
+    /** For the switches of a route to pass a probe on, and for the last to report it. */
+    private static final long FORWARDING_TIME_NS = 100 * Timing.MS;
+
     private static final class Verification<T> {
         final Route route;
         final long nonce;
@@ -30,7 +33,11 @@ public final class RouteVerifier<T> {
         final boolean wasDormant;
         final List<T> waiters = new ArrayList<>(2);
         long nextProbeNs;
+        long lastProbeNs;
         int probeCount;
+
+        /** By then the first probe has arrived, unless it is lost. The maximum until its source has confirmed sending it. */
+        long arrivalNs = Long.MAX_VALUE;
 
         Verification(Route route, long nonce, long startNs) {
             this.route = route;
@@ -68,6 +75,7 @@ public final class RouteVerifier<T> {
         if (session != null) {
             session.getOutbox().addProbes(verification.route.issueProbe(verification.nonce, nowNs));
         }
+        verification.lastProbeNs = nowNs;
         verification.nextProbeNs = nowNs + (FIRST_PROBE_INTERVAL_NS << Math.min(verification.probeCount++, 2));
     }
 
@@ -93,8 +101,14 @@ public final class RouteVerifier<T> {
     public void repeatProbes(long nowNs) {
 
         for (Verification<T> verification : List.copyOf(verificationsByLabel.values())) {
-            boolean isOverdue =
-                    parent.deadlines().getWaitNs(verification.startNs) > computeTimeoutNs(verification.route);
+            long waitNs = parent.deadlines().getWaitNs(verification.startNs);
+            if (verification.arrivalNs == Long.MAX_VALUE
+                    && hasApplied(verification.route.getSourceDomain(), verification.startNs)) {
+                verification.arrivalNs = nowNs + verification.route.getLatencyNs() + FORWARDING_TIME_NS;
+            }
+            boolean isOverdue = waitNs > getMinTimeoutNs()
+                    && waitNs > computeTimeoutNs(verification.route)
+                    && isMissing(verification);
             if (nowNs < verification.nextProbeNs && !isOverdue) {
                 continue;
             }
@@ -109,18 +123,39 @@ public final class RouteVerifier<T> {
                 if (!verificationsByLabel.containsKey(route.label)) {
                     route.endProbeWait();
                 }
-            } else if (nowNs >= verification.nextProbeNs + parent.deadlines().getMedianLagNs()) {
+            } else if (nowNs >= verification.nextProbeNs + parent.deadlines().getMedianLagNs()
+                    && hasApplied(route.getSourceDomain(), verification.lastProbeNs)) {
                 sendProbe(verification, nowNs);
             }
         }
+    }
+
+    /** A slow source sends a probe late, and a slow destination reports it late. Neither says anything about the route. The limit of a session's lag bounds the wait. */
+    private boolean isMissing(Verification<T> verification) {
+        Route route = verification.route;
+        return verification.arrivalNs != Long.MAX_VALUE
+                && hasApplied(route.domains[route.links.length], verification.arrivalNs);
+    }
+
+    /** Returns whether {@code domain} has applied the commands that were sent at {@code timeNs}, or has no session to wait for. */
+    private boolean hasApplied(int domain, long timeNs) {
+        Session session = parent.children().findSession(domain);
+        return session == null || session.getLastAppliedNs() >= timeNs;
     }
 
     /** A lost probe can implicate two transit domains, which share one deadline. The second attempt has the last quarter. */
     private long computeTimeoutNs(Route route) {
         long deadlineNs = parent.getSettings().deadlineNs();
         // Only an unusually long route needs more, so a false latency of ordinary size gains a liar no time.
-        long timeoutNs = Math.max(deadlineNs * 3 / 4, route.getLatencyNs() + deadlineNs / 2);
-        return route.links.length > 2 ? timeoutNs : Math.max(timeoutNs, deadlineNs);
+        long timeoutNs = Math.max(getMinTimeoutNs(), route.getLatencyNs() + deadlineNs / 2);
+        // Until the next heartbeat, the start of a backlog counts in full, which three quarters of a deadline cannot
+        // absorb.
+        boolean hasBacklog = parent.deadlines().getMedianLagNs() > deadlineNs;
+        return route.links.length > 2 && !hasBacklog ? timeoutNs : Math.max(timeoutNs, deadlineNs);
+    }
+
+    private long getMinTimeoutNs() {
+        return parent.getSettings().deadlineNs() * 3 / 4;
     }
 
     public boolean hasRoutes() {

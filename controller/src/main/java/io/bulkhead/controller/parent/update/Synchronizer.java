@@ -62,7 +62,7 @@ final class Synchronizer {
     void endWarmUp() {
         if (deferredReductions != null) {
             deferredReductions.forEach(reduction ->
-                    routes.getLingeringLabels().remove(reduction.hop().getRouteLabel()));
+                    routes.getDeferredRemovalLabels().remove(reduction.hop().getRouteLabel()));
             deferredReductions.forEach(this::noteDispute);
             deferredReductions.forEach(this::runReduction);
             deferredReductions = null;
@@ -77,7 +77,7 @@ final class Synchronizer {
         } else {
             deferredReductions.add(reduction);
             // A contingency plan must not be given the label meanwhile.
-            routes.getLingeringLabels().add(hop.getRouteLabel());
+            routes.getDeferredRemovalLabels().add(hop.getRouteLabel());
         }
     }
 
@@ -87,7 +87,7 @@ final class Synchronizer {
         Child upstream = exit < 0 ? null : context.children.getChild(topology.getToDomain(exit));
         int label = reduction.hop().getRouteLabel();
         if (upstream != null && upstream.isAwaitingRestore() && disputedLabels.putIfAbsent(label, upstream) == null) {
-            routes.getLingeringLabels().add(label);
+            routes.getDeferredRemovalLabels().add(label);
         }
     }
 
@@ -112,7 +112,7 @@ final class Synchronizer {
     /** {@code child} has accepted the log after all, as a released liar does. A hop may be disputed again. */
     private void endDisputes(Child child) {
         Set<Integer> labels = Maps.filterValues(disputedLabels, child::equals).keySet();
-        labels.forEach(routes.getLingeringLabels()::remove);
+        labels.forEach(routes.getDeferredRemovalLabels()::remove);
         labels.clear();
         List<Reduction> reductions = List.copyOf(disputedReductions);
         disputedReductions.clear();
@@ -147,7 +147,7 @@ final class Synchronizer {
                 synchronizeHop(route, route.findLinkIndex(exit ^ 1), actualHops, session, recovery, nowNs);
             }
         }
-        for (Route route : child.isRegion ? List.copyOf(routes.getRoutes()) : List.<Route>of()) {
+        for (Route route : child.isRegion ? routes.copyRoutesInDomain(child.number) : List.<Route>of()) {
             if (route.getSourceDomain() == child.number && route.hasPrefix()) {
                 hopCount++;
                 synchronizeHop(route, Route.PREFIX_INDEX, actualHops, session, recovery, nowNs);

@@ -12,8 +12,6 @@ import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.FlowSpec;
-import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import java.util.List;
@@ -51,13 +49,18 @@ final class Update {
 
     final FlowDemand demand;
     final Flow flow;
+    final FlowTask task;
     final int generation;
 
     // The request that it serves, which a later one may have replaced.
     final FlowSpec spec;
     final long revision;
+    final boolean isPinned;
 
     final long startNs;
+
+    /** See {@link ActiveUpdates#findWatchedUpdates}. */
+    long checkedNs;
 
     /** The {@link NetworkChanges#getVersion} when the update began. */
     final long seenVersion;
@@ -117,7 +120,6 @@ final class Update {
 
     List<Path> newPaths = List.of();
 
-    private final FlowTask task;
     private Phase phase = Phase.RESERVING;
 
     /** The wait for the hops, while it is {@link Phase#PREPARING}. */
@@ -125,10 +127,10 @@ final class Update {
 
     private long phaseStartNs;
 
-    /** By domain: what its finished rounds have cost, in the unit of {@link FailureHistory}. */
-    private final Int2IntMap penalties = new Int2IntArrayMap();
+    private final long deadlineNs;
 
-    private int maxPenalty;
+    /** The number of domains that the flow's earlier attempts had made last resorts. */
+    private final long penalizedDomainCount;
 
     Update(EngineContext context, FlowDemand demand, long nowNs) {
         this.demand = demand;
@@ -136,19 +138,21 @@ final class Update {
         task = FlowTask.of(flow);
         generation = task.generation;
         spec = flow.getSpec();
+        isPinned = spec.getPinned();
         revision = flow.getRevision();
         startNs = nowNs;
+        checkedNs = nowNs;
         seenVersion = context.parent.changes().getVersion();
         relief = task.relief == null ? Relief.NONE : task.relief;
         task.relief = null;
         exclusions = new ExclusionPolicy(context.parent, context.faultScores, flow, nowNs);
+        deadlineNs = context.settings.deadlineNs();
+        penalizedDomainCount = FailureHistory.countPenalizedDomains(flow);
     }
 
-    void addPenalty(int domain, int penalty) {
-        if (penalty > 0) {
-            penalties.put(domain, getPenalty(domain) + penalty);
-            maxPenalty = Math.max(maxPenalty, getPenalty(domain));
-        }
+    /** Returns whether the flow's next attempt will avoid a domain that this one did not. */
+    boolean hasPenalizedFurtherDomain() {
+        return FailureHistory.countPenalizedDomains(flow) > penalizedDomainCount;
     }
 
     /** Returns whether a domain has been charged in an earlier update of the flow. */
@@ -157,11 +161,16 @@ final class Update {
     }
 
     int getMaxPenalty() {
-        return maxPenalty;
+        return convertToPenalty(demand.getMaxChargeNs());
     }
 
+    /** Returns what {@code domain} has cost this update, in the unit of {@link FailureHistory}. */
     int getPenalty(int domain) {
-        return penalties.get(domain);
+        return convertToPenalty(demand.getChargeNs(domain));
+    }
+
+    private int convertToPenalty(long chargeNs) {
+        return (int) (FailureHistory.DEADLINE_PENALTY * chargeNs / deadlineNs);
     }
 
     /** Returns the flow's specification, with the exclusions of its move and of its present search. */

@@ -1,11 +1,13 @@
 package io.bulkhead.controller.parent.update;
 
 import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.state.RouteLeaves;
 import io.bulkhead.controller.parent.update.Update.Alternative;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Charges the time of an update to its domains, and ends it when one has used up its deadline. */
 final class UpdateTimeouts {
@@ -15,9 +17,9 @@ final class UpdateTimeouts {
     private final BoundaryTopology topology;
     private final Children children;
     private final ActiveUpdates updates;
-    private final Refusals refusals;
+    private final RefusalPolicy refusals;
 
-    UpdateTimeouts(EngineContext context, ActiveUpdates updates, Refusals refusals) {
+    UpdateTimeouts(EngineContext context, ActiveUpdates updates, RefusalPolicy refusals) {
         this.context = context;
         this.updates = updates;
         this.refusals = refusals;
@@ -36,30 +38,33 @@ final class UpdateTimeouts {
         updates.restartUpdate(update, nowNs);
     }
 
-    /** Charges a finished round to the domain that answered last. */
-    void chargeRound(Update update, int lastDomain) {
-        update.addPenalty(lastDomain, updates.computePenalty(context.parent.getTimeNs() - update.getRoundStartNs()));
-    }
-
     /**
-     * Returns the few updates that a timeout could end. An update's penalties grow no faster than its age, so one without a
-     * history cannot be late in three quarters of a deadline. The last of those covers the rounding of the clock.
+     * Returns the few updates that a timeout could end. An update's penalties grow no faster than its age, and no timeout is
+     * shorter than three quarters of a deadline. So one that has cost less than a quarter cannot be late for half a deadline.
      */
     private List<Update> findDelayedUpdates(long nowNs) {
         long deadlineNs = context.settings.deadlineNs();
-        boolean hasActivationDelay =
-                children.getAll().stream().anyMatch(child -> child.getActivationDelayNs(nowNs - 2 * deadlineNs) > 0);
-        return updates.findOldOrPenalizedUpdates(
-                hasActivationDelay ? nowNs : context.parent.deadlines().findStartNs(deadlineNs / 2),
-                update -> hasActivationDelay || mayBeLate(update));
+        List<Update> watched = updates.findWatchedUpdates(
+                context.parent.deadlines().findStartNs(deadlineNs / 2),
+                update -> estimateMaxPenalty(update) >= FailureHistory.LAST_RESORT_PENALTY);
+        // The delay of an activation counts from an update's start, so it can make an unwatched update late.
+        long activationDelayNs = children.getAll().stream()
+                .mapToLong(child -> child.getActivationDelayNs(nowNs - 2 * deadlineNs))
+                .max()
+                .orElse(0);
+        int minPenalty = Alternatives.LATE_REGION_PENALTY - updates.convertToPenalty(activationDelayNs);
+        Predicate<Update> isDelayed = update -> update.hasHistory() || estimateMaxPenalty(update) >= minPenalty;
+        return activationDelayNs > 0 ? updates.findUpdates(isDelayed) : ActiveUpdates.filterUpdates(watched, isDelayed);
     }
 
-    /** A quick test for the thousands that are only queued, or wait for their grants. No timeout is shorter than a region's. */
-    private boolean mayBeLate(Update update) {
+    /** Returns an upper bound of what one domain has cost the flow, with the present wait and the earlier attempts. */
+    private int estimateMaxPenalty(Update update) {
         boolean isWaiting =
                 update.getPhase() == Update.Phase.VERIFYING || update.findOutstandingDomain(domain -> true) >= 0;
-        int waitPenalty = isWaiting ? updates.convertToPenalty(getRoundWaitNs(update)) : 0;
-        return update.hasHistory() || update.getMaxPenalty() + waitPenalty >= Alternatives.LATE_REGION_PENALTY;
+        FailureHistory history = update.task.history;
+        return update.getMaxPenalty()
+                + (isWaiting ? updates.convertToPenalty(getRoundWaitNs(update)) : 0)
+                + (history == null ? 0 : history.getMaxPenalty());
     }
 
     /** Ends the updates that have waited too long for a domain, or seeks alternatives to them. */
@@ -82,7 +87,12 @@ final class UpdateTimeouts {
                 context.schedule.invalidateFlow(update.flow);
             }
         }
-        ActiveUpdates.filterUpdates(delayed, this::isOverdue).forEach(this::publishSilentEndDomain);
+        ActiveUpdates.filterUpdates(delayed, update -> getRoundWaitNs(update) > refusals.getSilenceLimitNs())
+                .forEach(this::publishSilentEndDomain);
+        for (Update update : ActiveUpdates.filterUpdates(delayed, candidate -> findLateMember(candidate, nowNs) >= 0)) {
+            FailureHistory.penalizeDomain(update.flow, findLateMember(update, nowNs), nowNs);
+            context.schedule.invalidateFlow(update.flow);
+        }
         ActiveUpdates.filterUpdates(delayed, update -> repeatsFaultyDomain(update, nowNs))
                 .forEach(update -> context.schedule.invalidateFlow(update.flow));
         for (Update update : ActiveUpdates.filterUpdates(delayed, candidate -> hasUsedUpDeadline(candidate, nowNs))) {
@@ -97,13 +107,10 @@ final class UpdateTimeouts {
         }
     }
 
-    private boolean isOverdue(Update update) {
-        return getRoundWaitNs(update) > context.settings.deadlineNs() * 3 / 2;
-    }
-
     /** The client is told within two deadlines, and the update goes on waiting for the domain. */
     private void publishSilentEndDomain(Update update) {
-        int domain = update.findOutstandingDomain(update.flow::hasEndpointIn);
+        int domain = update.findOutstandingDomain(other ->
+                update.flow.hasEndpointIn(other) && getEndpointWaitNs(update, other) > refusals.getSilenceLimitNs());
         if (domain >= 0) {
             refusals.publishUnavailable(update.flow, children.getChild(domain), "does not answer in time");
         }
@@ -114,7 +121,7 @@ final class UpdateTimeouts {
      * before the search for an alternative starts, so several liars cost it little more than one.
      */
     private void seekAlternative(Update update, long nowNs) {
-        FailureHistory history = FlowTask.of(update.flow).history;
+        FailureHistory history = update.task.history;
         int allowedPenalty = Math.max(
                 FailureHistory.LAST_RESORT_PENALTY,
                 FailureHistory.DEADLINE_PENALTY - (history == null ? 0 : history.getMaxPenalty()));
@@ -140,7 +147,11 @@ final class UpdateTimeouts {
     private int computeWaitPenalty(Update update, int domain, long nowNs) {
         long waitNs = nowNs - update.getRoundStartNs();
         if (update.getPhase() != Update.Phase.VERIFYING) {
-            return update.findOutstandingDomain(other -> other == domain) < 0 ? 0 : updates.computePenalty(waitNs);
+            // A search penalizes nobody, so it need not wait for the allowance, which one slow acknowledgement can
+            // double.
+            return update.findOutstandingDomain(other -> other == domain) < 0
+                    ? 0
+                    : updates.convertToPenalty(getRoundWaitNs(update));
         }
         return update.newPaths.stream()
                 .map(path -> path.route)
@@ -159,7 +170,7 @@ final class UpdateTimeouts {
 
     /** Returns whether a domain of the update, which has failed the flow before, has since been found at fault. */
     private boolean repeatsFaultyDomain(Update update, long nowNs) {
-        return FlowTask.of(update.flow).history != null
+        return update.task.history != null
                 && update.getDomains().stream().anyMatch(domain -> {
                     int penalty = FailureHistory.getPenalty(update.flow, domain);
                     return penalty >= FailureHistory.LAST_RESORT_PENALTY
@@ -203,14 +214,46 @@ final class UpdateTimeouts {
                             .findFirst()
                             .orElse(-1);
         }
-        return update.findOutstandingDomain(domain -> update.flow.hasEndpointIn(domain)
-                ? waitNs > context.settings.endpointTimeoutNs()
-                : waitNs > context.settings.deadlineNs()
-                        || (exceedsTotalLimit(update, domain, penalty) && hasTotalLimit(update, domain)));
+        return update.findOutstandingDomain(domain -> {
+            if (update.flow.hasEndpointIn(domain)) {
+                return getEndpointWaitNs(update, domain) > context.settings.endpointTimeoutNs();
+            }
+            return hasTotalLimit(update, domain)
+                    ? waitNs > context.settings.deadlineNs() || exceedsTotalLimit(update, domain, penalty)
+                    : getEndpointWaitNs(update, domain) > context.settings.deadlineNs();
+        });
+    }
+
+    /**
+     * Returns a domain in a region that was next to the loss of an earlier attempt's probes, and whose route has now been
+     * probed for half a deadline; or -1. The next attempt then avoids it, and admits another suspect of that loss.
+     */
+    private int findLateMember(Update update, long nowNs) {
+        if (!topology.hasRegions()
+                || update.getPhase() != Update.Phase.VERIFYING
+                || !update.exclusions.hasSuspect()
+                || update.exclusions.findUnavoidableSuspect() >= 0
+                || updates.computePenalty(nowNs - update.getRoundStartNs()) < FailureHistory.DEADLINE_PENALTY / 2) {
+            return -1;
+        }
+        return update.newPaths.stream()
+                .map(path -> path.route)
+                .filter(route -> route != null && route.isProbeAwaited())
+                .flatMapToInt(route ->
+                        new RouteLeaves(topology, route, nowNs).getLeaves().intStream())
+                .filter(domain -> topology.isMember(domain)
+                        && FailureHistory.getPenalty(update.flow, domain) >= FailureHistory.DEADLINE_PENALTY
+                        && context.faultScores.isImplicated(domain, nowNs))
+                .findFirst()
+                .orElse(-1);
     }
 
     private long getRoundWaitNs(Update update) {
         return context.parent.deadlines().getWaitNs(update.getRoundStartNs());
+    }
+
+    private long getEndpointWaitNs(Update update, int domain) {
+        return context.parent.deadlines().getEndpointWaitNs(children.getChild(domain), update.getRoundStartNs());
     }
 
     private boolean exceedsTotalLimit(Update update, int domain, int roundPenalty) {

@@ -43,7 +43,7 @@ class ChangeFeedTest {
         }
     }
 
-    private final ChangeFeed feed = new ChangeFeed(0, SequenceGaps.getDefaultInstance());
+    private final ChangeFeed feed = new ChangeFeed(0, SequenceGaps.getDefaultInstance(), ChangeFeedTest::runAtOnce);
     private final Subscriber subscriber = new Subscriber();
 
     private static FlowRecord createRecord(String id, long sequence, FlowState state) {
@@ -52,6 +52,11 @@ class ChangeFeedTest {
                 .setSequence(sequence)
                 .setState(state)
                 .build();
+    }
+
+    private static void runAtOnce(Runnable task, Runnable onDone) {
+        task.run();
+        onDone.run();
     }
 
     @Test
@@ -68,7 +73,7 @@ class ChangeFeedTest {
         SequenceGaps gaps = SequenceGaps.newBuilder()
                 .addGaps(SequenceGaps.Gap.newBuilder().setStart(1).setEnd(100))
                 .build();
-        ChangeFeed continued = new ChangeFeed(100, gaps);
+        ChangeFeed continued = new ChangeFeed(100, gaps, ChangeFeedTest::runAtOnce);
         continued.append(
                 List.of(createRecord("a", 1, FlowState.PENDING), createRecord("b", 101, FlowState.PENDING)), 0);
         for (long sequence : List.of(1L, 2L, 99L, 100L)) {
@@ -156,6 +161,28 @@ class ChangeFeedTest {
         return LongStream.rangeClosed(firstSequence, lastSequence)
                 .mapToObj(sequence -> createRecord("flow-" + sequence, sequence, FlowState.INSTALLED))
                 .toList();
+    }
+
+    @Test
+    void changesDuringACompactionAreKept() {
+        List<Runnable> tasks = new ArrayList<>();
+        ChangeFeed compacting = new ChangeFeed(
+                1, SequenceGaps.getDefaultInstance(), (task, onDone) -> tasks.addAll(List.of(task, onDone)));
+        compacting.append(
+                LongStream.rangeClosed(2, 50_000)
+                        .mapToObj(sequence -> createRecord("flow-" + sequence % 2, sequence, FlowState.PENDING))
+                        .toList(),
+                0);
+        compacting.sendChanges();
+        compacting.append(List.of(createRecord("flow-2", 50_001, FlowState.PENDING)), 0);
+        compacting.sendChanges();
+        assertThat(tasks).hasSize(2);
+
+        tasks.forEach(Runnable::run);
+        compacting.subscribe(subscriber, 1);
+        compacting.sendChanges();
+
+        assertThat(subscriber.getSequences()).containsExactly(49_999L, 50_000L, 50_001L);
     }
 
     @Test

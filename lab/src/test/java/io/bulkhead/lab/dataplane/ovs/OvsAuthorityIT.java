@@ -41,6 +41,7 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -48,6 +49,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Whose credentials a real Open vSwitch of domain west accepts from the controller that it dials. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("ovs")
 class OvsAuthorityIT {
     private static final int TIMEOUT_MS = 60_000;
     private static final int MAX_ATTEMPT_COUNT = 10;

@@ -19,6 +19,7 @@ import io.bulkhead.openflow.RuleId;
 import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
+import io.bulkhead.openflow.wire.Wire;
 import io.bulkhead.softswitch.core.ControllerSession;
 import io.bulkhead.softswitch.core.OpenFlowSwitch;
 import io.bulkhead.softswitch.core.SwitchLimits;
@@ -34,7 +35,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -45,11 +49,16 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.projectfloodlight.openflow.protocol.OFFlowAdd;
 import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.protocol.OFType;
+import org.projectfloodlight.openflow.protocol.action.OFActionSetField;
+import org.projectfloodlight.openflow.protocol.instruction.OFInstructionApplyActions;
+import org.projectfloodlight.openflow.protocol.oxm.OFOxmTunnelId;
 
 /** Runs the driver against one Open vSwitch bridge, and compares that bridge with the software switch. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("ovs")
 class OvsDifferentialIT {
     private static final long MIN_CAPTURE_NS = 1_000_000_000;
     private static final int FRAME_COUNT = 1500;
@@ -259,12 +268,39 @@ class OvsDifferentialIT {
                 .allMatch(rule -> rule.isFull())
                 .anyMatch(rule -> rule.id() instanceof RuleId.SegmentId)
                 // Flows are forwarded without the loopback entry, so it yields to the segments.
-                .filteredOn(rule -> !(rule.id() instanceof RuleId.SegmentId))
+                .filteredOn(rule -> !(rule.id() instanceof RuleId.SegmentId || rule.id() instanceof RuleId.IngressId))
                 .singleElement()
                 .matches(rule -> rule.id() instanceof RuleId.LoopbackId);
+        // The table also has the entries that meter a stream's slower receivers.
+        assertThat(bridge.capacity.rejectedRules().stream()
+                        .map(rule -> rule.id())
+                        .filter(RuleId.IngressId.class::isInstance)
+                        .map(id -> ((RuleId.IngressId) id).version()))
+                .hasSameElementsAs(listRejectedVersions());
 
         instance.configure(List.of(List.of("set", "Flow_Table", "labels", "flow_limit=1000")));
         bridge.runUntil(() -> bridge.capacity.equals(SwitchCapacity.UNLIMITED));
+    }
+
+    /** Reads from the transcript the versions of the copies whose entries got an error. Each copy sets its receiver, then its version. */
+    private List<Long> listRejectedVersions() {
+        Set<Long> errorXids = bridge.transcript.stream()
+                .filter(message -> Wire.getType(message) == Wire.ERROR)
+                .map(Wire::getXid)
+                .collect(Collectors.toSet());
+        List<Long> tunnelIds = bridge.sentMessages.stream()
+                .filter(message -> message instanceof OFFlowAdd && errorXids.contains(message.getXid()))
+                .flatMap(message -> ((OFFlowAdd) message).getInstructions().stream())
+                .filter(OFInstructionApplyActions.class::isInstance)
+                .flatMap(instruction -> ((OFInstructionApplyActions) instruction).getActions().stream())
+                .filter(action -> action instanceof OFActionSetField set && set.getField() instanceof OFOxmTunnelId)
+                .map(action -> ((OFOxmTunnelId) ((OFActionSetField) action).getField())
+                        .getValue()
+                        .getValue())
+                .toList();
+        return IntStream.range(0, tunnelIds.size() / 2)
+                .mapToObj(index -> tunnelIds.get(2 * index + 1))
+                .toList();
     }
 
     @Test

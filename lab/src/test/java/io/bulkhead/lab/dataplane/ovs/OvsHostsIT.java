@@ -45,17 +45,16 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * A UDP stream and a TCP transfer between Linux hosts, across five domains of Open vSwitch bridges. Two disjoint paths
  * cross all five: a fast one with little capacity, and a slow one with much. A flow's requirements select between them.
  */
-@Execution(ExecutionMode.CONCURRENT)
+@Tag("ovs")
 class OvsHostsIT {
     private static final int DOMAIN_COUNT = 5;
     private static final String FAST = "fast";

@@ -27,12 +27,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares the order of transmission, which does not depend on the machine's speed as a delay would. */
+@Tag("ovs")
 class OvsQueuesIT {
     private static final int CAPACITY_KBPS = 2000;
 

@@ -31,7 +31,11 @@ final class RandomCase {
     private static final int LABEL_COUNT = 8;
     private static final int TRANSPORT_PORT_COUNT = 6;
     private static final long RATE_KBPS = 100_000;
-    private static final int STREAM_COUNT = 6;
+    private static final int STREAM_COUNT = 12;
+
+    /** The receivers of the later streams have different rates. */
+    private static final int EQUAL_RATE_STREAM_COUNT = 6;
+
     private static final long FIRST_STREAM_MAC = 0x010c_cd01_0000L;
     private static final int GOOSE_ETHER_TYPE = 0x88b8;
     private static final int STREAM_VLAN_ID = 10;
@@ -112,14 +116,14 @@ final class RandomCase {
                         .setReceiver(receiver)
                         .build();
                 AccessPort local = localEndpoints.get(localEndpoints.size() - 1);
-                boolean isLocal = receiver == index + 1 && localEndpoints.size() > 1;
+                boolean isLocal = receiver == index % EQUAL_RATE_STREAM_COUNT + 1 && localEndpoints.size() > 1;
                 LegStart start = isLocal
                         ? new LegStart(NO_LABEL, local.getNumber(), NO_LABEL, local.getSwitchPort())
                         : chooseRemoteStart(random);
                 dataPlane.putIngress(
                         new FlowMatch(localEndpoints.get(0).getNumber(), match),
                         index % QueueClasses.COUNT,
-                        RATE_KBPS,
+                        index < EQUAL_RATE_STREAM_COUNT ? RATE_KBPS : RATE_KBPS * (1 + (receiver + index) % 3),
                         new IngressEntry(100 + 2 * receiver, start),
                         isLocal
                                 ? null
