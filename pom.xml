@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.bulkhead</groupId>
   <artifactId>bulkhead</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A hierarchical routing control plane that contains failed and lying controllers</description>
 

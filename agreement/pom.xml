@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.bulkhead</groupId>
     <artifactId>bulkhead</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>bulkhead-agreement</artifactId>
   <description>Ordering of inputs and a replicated store, for four replicas of which one may lie</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.bulkhead</groupId>
     <artifactId>bulkhead</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>bulkhead-controller</artifactId>
   <description>The parent and domain state machines</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.bulkhead</groupId>
     <artifactId>bulkhead</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>bulkhead-model</artifactId>
   <description>Networks, inventories, flow specifications and their file formats</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.bulkhead</groupId>
     <artifactId>bulkhead</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>bulkhead-replay</artifactId>
   <description>Runs a controller on every replica, from the agreed order of its inputs</description>
