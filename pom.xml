@@ -39,7 +39,11 @@
     <forkCount>1</forkCount>
     <it.forkCount>${forkCount}</it.forkCount>
     <test.threadCount>1</test.threadCount>
+    <!-- Ends a JVM whose test ignores the interrupt of its timeout. Its threads go to a .dump file beside the reports. -->
+    <fork.timeoutSeconds>7200</fork.timeoutSeconds>
     <junit.parameters>
+      junit.jupiter.execution.timeout.default=10m
+      junit.jupiter.execution.timeout.threaddump.enabled=true
       junit.jupiter.execution.parallel.enabled=true
       junit.jupiter.execution.parallel.config.executor-service=worker_thread_pool
       junit.jupiter.execution.parallel.config.strategy=fixed
@@ -169,6 +173,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.3</version>
           <configuration>
+            <forkedProcessTimeoutInSeconds>${fork.timeoutSeconds}</forkedProcessTimeoutInSeconds>
             <properties>
               <configurationParameters>${junit.parameters}</configurationParameters>
             </properties>
@@ -219,6 +224,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.3</version>
         <configuration>
+          <forkedProcessTimeoutInSeconds>${fork.timeoutSeconds}</forkedProcessTimeoutInSeconds>
           <properties>
             <configurationParameters>${junit.parameters}</configurationParameters>
           </properties>

@@ -1,5 +1,6 @@
 package io.bulkhead.cli;
 
+import org.junit.jupiter.api.Tag;
 import static io.bulkhead.cli.TestDeployment.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the example's ovs.sh on a machine of its own: new network, mount and PID namespaces. */
 @Timeout(120)
+@Tag("ovs")
 class ExampleScriptIT {
     private static final Path EXAMPLE = Path.of("../examples/three-domains");
 

@@ -1,5 +1,6 @@
 package io.bulkhead.cli;
 
+import org.junit.jupiter.api.Tag;
 import static io.bulkhead.cli.TestDeployment.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the setup of docs/switches.md, the example's script and {@code switch check} on Open vSwitch. */
 @Timeout(180)
+@Tag("ovs")
 class SwitchSetupIT {
     private static final Path EXAMPLE = Path.of("../examples/three-domains").toAbsolutePath();
 

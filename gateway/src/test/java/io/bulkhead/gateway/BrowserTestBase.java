@@ -1,5 +1,8 @@
 package io.bulkhead.gateway;
 
+import java.time.Duration;
+import java.util.Objects;
+import org.openqa.selenium.NoSuchElementException;
 import static io.bulkhead.gateway.TestCluster.ADMIN_TOKEN;
 import static io.bulkhead.gateway.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -71,8 +74,13 @@ abstract class BrowserTestBase extends GatewayTestBase {
         findElement("#sign-in input").sendKeys(token + "\n");
     }
 
+    /** Waits for the element, since a dialog is built after the click that opens it. */
     WebElement findElement(String selector) {
-        return browser.findElement(By.cssSelector(selector));
+        return await().atMost(TIMEOUT)
+                .pollInSameThread()
+                .pollDelay(Duration.ZERO)
+                .ignoreException(NoSuchElementException.class)
+                .until(() -> browser.findElement(By.cssSelector(selector)), Objects::nonNull);
     }
 
     void clickButton(String text) {
@@ -89,7 +97,7 @@ abstract class BrowserTestBase extends GatewayTestBase {
     void awaitText(String selector, String text) {
         await().atMost(TIMEOUT)
                 .ignoreExceptionsInstanceOf(WebDriverException.class)
-                .untilAsserted(() -> assertThat(findElement(selector).getText()).contains(text));
+                .untilAsserted(() -> assertThat(browser.findElement(By.cssSelector(selector)).getText()).contains(text));
     }
 
     /** The map is a canvas, so this asks the Cytoscape instance that is registered on its container. */

@@ -185,6 +185,8 @@ class ReadOverloadTest extends GatewayTestBase {
                 (SSLSocket) cluster.createSslContext().getSocketFactory().createSocket();
         sockets.add(socket);
         socket.setReceiveBufferSize(1 << 17);
+        // The interrupt of a test's timeout does not end a socket read.
+        socket.setSoTimeout((int) TestCluster.TIMEOUT.multipliedBy(2).toMillis());
         socket.connect(new InetSocketAddress(uri.getHost(), uri.getPort()));
         socket.startHandshake();
         return socket;

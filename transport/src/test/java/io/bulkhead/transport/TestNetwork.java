@@ -1,5 +1,7 @@
 package io.bulkhead.transport;
 
+import java.time.Duration;
+import org.awaitility.Awaitility;
 import com.google.protobuf.StringValue;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +13,11 @@ import java.util.concurrent.Executor;
 final class TestNetwork implements AutoCloseable {
     static final Identity PARENT = new Identity(Role.CONTROLLER, Identity.PARENT_GROUP, "parent-1");
     static final Identity CHILD = new Identity(Role.CONTROLLER, "north", "north-1");
+
+    static {
+        // The tests wait for outcomes, not for times, and a busy machine exceeds the default of 10 s.
+        Awaitility.setDefaultTimeout(Duration.ofMinutes(1));
+    }
 
     final CertificateAuthority authority;
     final RecordingListener server = new RecordingListener();
