@@ -270,6 +270,29 @@ final class ScriptedGatewayTest {
         assertThat(listBatches()).last().asString().contains("mid");
     }
 
+    /** The dry run's conflict may be one that an earlier batch ends, so the command decides it again. */
+    @Test
+    void importChangesNothingIfAStreamConflictsOnASharedPort() throws IOException {
+        setResponses(
+                "/v1/endpoints", "{'endpoints': [{'id': 'a', 'port_group': 'a'}, {'id': 'c', 'port_group': 'a'}]}");
+        setResponses(
+                "/v1/flows",
+                createPage(createFlow("f1", "installed", 0)
+                        .replace(
+                                "'protocol': 'udp', 'port': 1",
+                                "'ethernet': {'destination_mac': '01:0c:cd:01:00:01', 'ether_type': '0x88b8'}")));
+        setResponses(
+                "/v1/flows:batch",
+                "{'results': [{'id': 'f2', 'status': 409, 'problem': {'status': 409, 'field': 'ethernet', 'detail': 'taken'}}]}");
+        Path sheet = Files.writeString(
+                directory.resolve("flows.csv"),
+                "id,source,destination,ethernet.destination_mac,ethernet.ether_type,bandwidth_kbps,max_latency_us\n"
+                        + "f2,c,b,01:0c:cd:01:00:01,0x88b8,1,1\n");
+
+        assertThat(runCommand("flow import " + sheet).output()).contains("0 valid, 1 invalid", "flow f1 takes");
+        assertThat(listBatches()).singleElement().asString().contains("\"dry_run\":true");
+    }
+
     private List<String> listBatches() {
         return requests.stream()
                 .filter(request -> request.startsWith("POST /v1/flows:batch"))

@@ -1260,10 +1260,11 @@ components:
 
     Endpoint:
       type: object
-      required: [id, domain, addresses]
+      required: [id, domain, port_group, addresses]
       properties:
         id: {type: string}
         domain: {type: string}
+        port_group: {type: string, description: "Equal for the endpoints that share an access port."}
         addresses: {type: array, items: {type: string}, description: "A host's address, or the prefixes of a LAN."}
 
     QuarantineRequest:

@@ -1,5 +1,6 @@
 package io.bulkhead.model;
 
+import io.bulkhead.model.network.Addresses;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 record FlowColumn(FlowField field, int exponent) {
     static final String COMMENT_PREFIX = "#";
 
+    /** The keywords' patterns take quadratic time. */
+    private static final int MAX_COMPARED_LENGTH = 200;
+
+    private static final Pattern ENDPOINT_WORD = Pattern.compile("^(source|destination)");
     private static final Pattern NON_ALPHANUMERIC = Pattern.compile("[^a-z0-9]");
 
     /** 2.5, 2,5 and 0.256, but not 1.500, whose separator may be that of thousands. */
@@ -24,8 +29,24 @@ record FlowColumn(FlowField field, int exponent) {
 
     private static final Map<String, FlowColumn> BY_HEADING = indexHeadings();
 
+    private static final String ADDRESS_WORD = "(prefix|pfx|subnet|net(work|mask)?$|cidr|addr|ip(s|v4)?$)";
+
+    private static final Pattern DIVERSITY_LIST =
+            Pattern.compile("(?i)(link|node|srlg|domain)([|,;\\s]+(link|node|srlg|domain)){0,3}");
+
     /** Words for each optional rule that are too far from its name for the edit distance. The first match counts. */
     private static final List<Map.Entry<String, Pattern>> RULE_KEYWORDS = List.of(
+            Map.entry("ethernet.pcp", Pattern.compile("pcp|^cos$|8021p|dot1p|(vlan|user).*prio")),
+            Map.entry("ethernet.vlan_id", Pattern.compile("vlan|^vid$|8021q|dot1q|^tag$")),
+            Map.entry("ethernet.ether_type", Pattern.compile("eth.*type")),
+            Map.entry("ethernet.destination_mac", Pattern.compile("mac(addr.*)?$")),
+            Map.entry("group_ip", Pattern.compile("multicast|mcast|gro?u?p.*(ip|addr)")),
+            Map.entry("destination_prefix", Pattern.compile("^(dest|dst|to|target|receiver).*" + ADDRESS_WORD)),
+            Map.entry(
+                    "source_prefix",
+                    Pattern.compile(
+                            "^(source|src|from|sender).*" + ADDRESS_WORD + "|prefix|subnet|cidr|^ip(v4|addr.*)?$")),
+            Map.entry("allow_fragments", Pattern.compile("frag")),
             Map.entry("diversity_group", Pattern.compile("(div|disjoint|protect|redundan).*gro?u?p|^group$")),
             Map.entry("protection", Pattern.compile("protect|hitless|seamless")),
             Map.entry("diversity", Pattern.compile("divers|disjoint|redundan|standby|^div$")),
@@ -44,15 +65,34 @@ record FlowColumn(FlowField field, int exponent) {
 
     /** Returns the optional field that an unknown {@code heading} probably stands for. */
     static @Nullable FlowField findSimilarRule(String heading) {
-        String normalized = normalizeHeading(heading);
+        String normalized = normalizeHeading(heading.substring(0, Math.min(heading.length(), MAX_COMPARED_LENGTH)));
         for (Map.Entry<String, Pattern> rule : RULE_KEYWORDS) {
-            String name = normalizeHeading(rule.getKey());
-            if (rule.getValue().matcher(normalized).find()
-                    || new LevenshteinDistance(name.length() / 3).apply(name, normalized) >= 0) {
+            if (rule.getValue().matcher(normalized).find() || isMisspelling(normalized, rule.getKey())) {
                 return FlowField.findField(rule.getKey());
             }
         }
         return null;
+    }
+
+    /** Returns the rules of which {@code cell} is a value that hardly anything else has. */
+    static List<FlowField> listRulesOfValue(String cell) {
+        List<String> names = List.of();
+        String address = cell.split("/", 2)[0];
+        if (DIVERSITY_LIST.matcher(cell).matches()) {
+            names = List.of("diversity");
+        } else if (Addresses.isIp(address)) {
+            names = Addresses.isMulticastIp(Addresses.parseIp(address))
+                    ? List.of("group_ip")
+                    : List.of("source_prefix", "destination_prefix");
+        }
+        return names.stream().map(FlowField::findField).toList();
+    }
+
+    private static boolean isMisspelling(String normalizedHeading, String fieldName) {
+        String name = normalizeHeading(fieldName.substring(fieldName.indexOf('.') + 1));
+        // The distance is that of the last word: "Destination name" is no misspelling of destination_prefix.
+        int maxDistance = ENDPOINT_WORD.matcher(name).replaceFirst("").length() / 3;
+        return new LevenshteinDistance(maxDistance).apply(name, normalizedHeading) >= 0;
     }
 
     /** Returns the other headings of {@code field}, to append to its name in an error. */

@@ -27,25 +27,27 @@ final class FlowCsv {
     private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
     private static final int MAX_HEADER_LINE_NUMBER = 50;
     private static final Pattern LIST_SEPARATOR = Pattern.compile("[|,;\\s]+");
-    private static final Pattern SURROUNDING_SPACE = Pattern.compile("^[\\s\\h]+|[\\s\\h]+$");
-    private static final Pattern DIVERSITY_LIST =
-            Pattern.compile("(?i)(link|node|srlg|domain)([|,;\\s]+(link|node|srlg|domain)){0,3}");
+
+    /** The lookbehind tries a run of spaces only from its start, which keeps the time linear. */
+    private static final Pattern SURROUNDING_SPACE = Pattern.compile("^[\\s\\h]+|(?<![\\s\\h])[\\s\\h]++$");
 
     /** A title has hardly a valid cell in these columns, and a flow with a typing error still has several. */
     private static final Set<String> TYPED_FIELDS = Set.of("protocol", "port", "bandwidth_kbps", "max_latency_us");
 
     private record Header(List<String> linesAbove, String line, String delimiter) {}
 
-    private final FlowSheet sheet = new FlowSheet();
+    private final FlowSheet sheet;
     private final Map<Integer, FlowColumn> columnsByIndex = new LinkedHashMap<>();
     private final List<FlowField> absentFields = new ArrayList<>(FlowField.ALL);
     private final List<Integer> unknownIndexes = new ArrayList<>();
     private List<String> headings = List.of();
 
-    private FlowCsv() {}
+    private FlowCsv(FlowSheet sheet) {
+        this.sheet = sheet;
+    }
 
-    static FlowSheet parseSheet(BufferedReader reader, boolean hasFinalLineEnd) throws IOException {
-        return new FlowCsv().readRows(findHeader(reader), reader, hasFinalLineEnd);
+    static FlowSheet parseSheet(BufferedReader reader, boolean hasFinalLineEnd, FlowSheet sheet) throws IOException {
+        return new FlowCsv(sheet).readRows(findHeader(reader), reader, hasFinalLineEnd);
     }
 
     static void writeFlows(Writer writer, Iterable<FlowSpec> specs) throws IOException {
@@ -198,11 +200,12 @@ final class FlowCsv {
                         + FlowColumn.COMMENT_PREFIX + " to ignore it)");
     }
 
-    /** Recognizes a diversity column by its values, and reports values that have no heading. */
+    /** Recognizes a rule's column by its values, and reports values that have no heading. */
     private void checkUnknownCell(int index, String cell) {
-        if (absentFields.contains(FlowField.DIVERSITY)
-                && DIVERSITY_LIST.matcher(cell).matches()) {
-            throw createHeadingError(index, FlowField.DIVERSITY);
+        for (FlowField rule : FlowColumn.listRulesOfValue(cell)) {
+            if (absentFields.contains(rule)) {
+                throw createHeadingError(index, rule);
+            }
         }
         if (headings.get(index).isEmpty() && !cell.isEmpty()) {
             sheet.addIgnoredColumn("number " + (index + 1));
@@ -235,7 +238,7 @@ final class FlowCsv {
             for (int index : unknownIndexes) {
                 errors.runCheck(() -> checkUnknownCell(index, index < cells.size() ? cells.get(index) : ""));
             }
-            sheet.addRow(lineNumber, FlowSpecs.validate(builder.build(), errors), omittedFields);
+            sheet.addRow(lineNumber, builder.build(), omittedFields, errors);
         } catch (InvalidFieldException e) {
             sheet.addError(lineNumber, e.getMessage());
         }

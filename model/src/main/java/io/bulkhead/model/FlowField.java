@@ -48,6 +48,10 @@ record FlowField(FieldDescriptor descriptor, @Nullable FieldDescriptor member) {
     /** 128.0, 128.00 and 1.28E+02, but not 128.000, whose point may separate thousands. */
     private static final Pattern SPREADSHEET_INTEGER = Pattern.compile("\\d{1,10}\\.00?|\\d\\.\\d{1,9}[Ee]\\+?\\d\\d?");
 
+    /** 010 and 00A, but not 005, whose two readings agree. */
+    private static final Pattern PADDED_OR_HEXADECIMAL =
+            Pattern.compile("(?!0+\\d$)(?=0|\\d*[a-fA-F])\\p{XDigit}{2,6}");
+
     private static FlowField fromNumber(int number) {
         return new FlowField(FlowSpec.getDescriptor().findFieldByNumber(number), null);
     }
@@ -99,6 +103,22 @@ record FlowField(FieldDescriptor descriptor, @Nullable FieldDescriptor member) {
                                 : spec.hasField(descriptor));
     }
 
+    /** Returns whether {@code spec} has a value other than the default. */
+    boolean isSet(FlowSpec spec) {
+        if (member != null) {
+            return spec.getEthernet().hasField(member);
+        }
+        return descriptor.isRepeated() ? spec.getRepeatedFieldCount(descriptor) > 0 : spec.hasField(descriptor);
+    }
+
+    void copyValue(FlowSpec source, FlowSpec.Builder target) {
+        if (member == null) {
+            target.setField(descriptor, source.getField(descriptor));
+        } else {
+            target.getEthernetBuilder().setField(member, source.getEthernet().getField(member));
+        }
+    }
+
     /** Sets this field from {@code text}, or appends to it if it is a list. */
     void addValue(FlowSpec.Builder builder, String text) {
         if (member != null) {
@@ -106,6 +126,7 @@ record FlowField(FieldDescriptor descriptor, @Nullable FieldDescriptor member) {
         } else if (equals(PROTOCOL)) {
             IpProtocols.parseProtocol(builder, text);
         } else if (descriptor.isRepeated()) {
+            checkListLength(builder.getRepeatedFieldCount(descriptor) + 1, text);
             builder.addRepeatedField(descriptor, parseValue(text));
         } else {
             builder.setField(descriptor, parseValue(text));
@@ -174,7 +195,12 @@ record FlowField(FieldDescriptor descriptor, @Nullable FieldDescriptor member) {
 
     private Object parseValue(String text) {
         return switch (getLeaf().getType()) {
-            case UINT32 -> getName().equals("ethernet.ether_type") ? parseEtherType(text) : parseInteger(text);
+            case UINT32 ->
+                switch (getName()) {
+                    case "ethernet.ether_type" -> parseEtherType(text);
+                    case "ethernet.vlan_id" -> parseVlanId(text);
+                    default -> parseInteger(text);
+                };
             case FIXED32 -> parseGroupIp(text);
             case UINT64 -> parseMac(text);
             case BOOL -> parseBoolean(text);
@@ -190,6 +216,26 @@ record FlowField(FieldDescriptor descriptor, @Nullable FieldDescriptor member) {
             throw new InvalidFieldException(getName(), text, "must be hexadecimal and start with 0x, such as 0x88b8");
         }
         return Integer.decode(text);
+    }
+
+    /** IEC 61850-6 writes a VLAN ID as three hexadecimal digits, so its 010 is 16. */
+    private int parseVlanId(String text) {
+        if (PADDED_OR_HEXADECIMAL.matcher(text).matches()) {
+            throw new InvalidFieldException(
+                    getName(),
+                    text,
+                    "must be decimal, without leading zeros; an IEC 61850 file has it in hexadecimal, where this is "
+                            + Integer.parseInt(text, 16));
+        }
+        return parseInteger(text);
+    }
+
+    /** Ends the parsing of an oversized list. Repeated entries are merged later, so the limit is that of the longest list. */
+    private void checkListLength(int length, String text) {
+        if (length > FlowSpecs.MAX_EXCLUDED_DOMAIN_COUNT) {
+            int maxCount = equals(DESTINATIONS) ? Receivers.MAX_COUNT : FlowSpecs.MAX_EXCLUDED_DOMAIN_COUNT;
+            throw new InvalidFieldException(getName(), text, "must have at most " + maxCount + " entries");
+        }
     }
 
     private int parseGroupIp(String text) {

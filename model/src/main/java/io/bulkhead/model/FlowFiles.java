@@ -29,6 +29,7 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.UUID;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -99,16 +100,25 @@ public final class FlowFiles {
 
     /** Reads {@code file} and collects the errors of its rows. Throws only if no row can be read. */
     public static FlowSheet readSheet(Path file) throws IOException {
+        return readSheet(file, Map.of());
+    }
+
+    /** As {@link #readSheet(Path)}, but a row keeps the fields that it omits from the stored flow with its ID. */
+    public static FlowSheet readSheet(Path file, Map<String, FlowSpec> storedSpecsById) throws IOException {
         try (InputStream stored = Files.newInputStream(file)) {
             try {
-                return readSheet(isCompressed(file) ? new GZIPInputStream(stored) : stored, Format.forFile(file));
+                return readSheet(
+                        isCompressed(file) ? new GZIPInputStream(stored) : stored,
+                        Format.forFile(file),
+                        storedSpecsById);
             } catch (IOException e) {
                 throw new IOException(file + ": " + e.getMessage(), e);
             }
         }
     }
 
-    public static FlowSheet readSheet(InputStream input, Format format) throws IOException {
+    static FlowSheet readSheet(InputStream input, Format format, Map<String, FlowSpec> storedSpecsById)
+            throws IOException {
         // A rope needs no second copy while it grows, so the limit applies before the heap is full.
         ByteString content = ByteString.readFrom(BoundedInputStream.builder()
                 .setInputStream(new LineCheck(
@@ -123,7 +133,10 @@ public final class FlowFiles {
         }
         try (BufferedReader reader = new BufferedReader(new InputStreamReader(content.newInput(), UTF_8))) {
             boolean hasFinalLineEnd = content.endsWith(LINE_FEED) || content.endsWith(CARRIAGE_RETURN);
-            return format == Format.CSV ? FlowCsv.parseSheet(reader, hasFinalLineEnd) : parseJsonLines(reader);
+            FlowSheet sheet = new FlowSheet(storedSpecsById);
+            return format == Format.CSV
+                    ? FlowCsv.parseSheet(reader, hasFinalLineEnd, sheet)
+                    : parseJsonLines(reader, sheet);
         }
     }
 
@@ -199,21 +212,19 @@ public final class FlowFiles {
         writer.flush();
     }
 
-    private static FlowSheet parseJsonLines(BufferedReader reader) throws IOException {
-        FlowSheet sheet = new FlowSheet();
+    private static FlowSheet parseJsonLines(BufferedReader reader, FlowSheet sheet) throws IOException {
         long lineNumber = 0;
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
             lineNumber++;
             try {
                 if (!line.isBlank()) {
                     JsonNode flow = MAPPER.readTree(line);
+                    FieldErrors errors = new FieldErrors();
                     sheet.addRow(
                             lineNumber,
-                            FlowSpecJson.parseSpec(flow),
-                            FlowField.ALL.stream()
-                                    .filter(field ->
-                                            !flow.has(field.descriptor().getName()))
-                                    .toList());
+                            FlowSpecJson.readFields(flow, errors),
+                            FlowSpecJson.listOmittedFields(flow),
+                            errors);
                 }
             } catch (InvalidFieldException e) {
                 sheet.addError(lineNumber, e.getMessage());

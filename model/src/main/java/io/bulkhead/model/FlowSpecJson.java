@@ -44,11 +44,16 @@ public final class FlowSpecJson {
      * @throws InvalidFieldException if a field is invalid, missing or unknown
      */
     public static FlowSpec parseSpec(JsonNode node) {
+        FieldErrors errors = new FieldErrors();
+        return FlowSpecs.validate(readFields(node, errors), errors);
+    }
+
+    /** Returns the fields that {@code node} states, and adds the errors that each has by itself. */
+    static FlowSpec readFields(JsonNode node, FieldErrors errors) {
         if (!node.isObject()) {
             throw new InvalidFieldException("flow", node.toString(), "must be a JSON object");
         }
         FlowSpec.Builder builder = FlowSpec.newBuilder();
-        FieldErrors errors = new FieldErrors();
         for (Map.Entry<String, JsonNode> property : node.properties()) {
             if (property.getKey().equals(ETHERNET)) {
                 readEthernet(builder, property.getValue(), errors);
@@ -59,7 +64,17 @@ public final class FlowSpecJson {
         }
         FlowField.ALL.forEach(field ->
                 field.checkPresence(builder, node.hasNonNull(field.descriptor().getName()), errors));
-        return FlowSpecs.validate(builder.build(), errors);
+        return builder.build();
+    }
+
+    /** Returns the fields for which {@code node} has no key. */
+    static List<FlowField> listOmittedFields(JsonNode node) {
+        return FlowField.ALL.stream()
+                .filter(field -> field.member() == null
+                        ? !node.has(field.getName())
+                        : !node.path(ETHERNET).isNull()
+                                && !node.path(ETHERNET).has(field.member().getName()))
+                .toList();
     }
 
     /** Writes {@code spec} as an object. An optional flag, string or constant with its default value is omitted. */

@@ -3,7 +3,6 @@ package io.bulkhead.model;
 import io.bulkhead.model.match.PacketMatches;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -35,7 +34,7 @@ public final class Receivers {
         if (!request.getDestination().isEmpty()) {
             errors.addError("destination", request.getDestination(), "must be absent with destinations");
         }
-        if (Set.copyOf(request.getDestinationsList()).size() > MAX_COUNT) {
+        if (request.getDestinationsList().stream().distinct().count() > MAX_COUNT) {
             errors.addError(field, value, "must have at most " + MAX_COUNT + " entries");
         }
         if (!PacketMatches.isStream(request)) {

@@ -109,7 +109,7 @@ class FlowFilesTest {
     void rejectsBytesThatAreNotUtf8() {
         byte[] bytes = ("note," + HEADER + "Z\u00fcrich," + ROW).getBytes(ISO_8859_1);
 
-        assertThatThrownBy(() -> FlowFiles.readSheet(new ByteArrayInputStream(bytes), Format.CSV))
+        assertThatThrownBy(() -> FlowFiles.readSheet(new ByteArrayInputStream(bytes), Format.CSV, Map.of()))
                 .hasMessageContaining("not UTF-8");
     }
 
@@ -190,11 +190,49 @@ class FlowFilesTest {
         "Prio, priority",
         "Pirority, priority",
         "Pined, pinned",
-        "Div. group, diversity_group"
+        "Div. group, diversity_group",
+        "source_prefx, source_prefix",
+        "Source IP, source_prefix",
+        "Src subnet, source_prefix",
+        "destination_prefx, destination_prefix",
+        "Dst address, destination_prefix",
+        "Multicast group, group_ip",
+        "grup_ip, group_ip",
+        "fragments, allow_fragments",
+        "vlan_id, ethernet.vlan_id",
+        "VLAN priority, ethernet.pcp",
+        "pcp, ethernet.pcp",
+        "destination_mac, ethernet.destination_mac",
+        "EtherType, ethernet.ether_type"
     })
     void rejectsHeadingThatResemblesRule(String heading, String field) {
         assertThatThrownBy(() -> parseSheet(REQUIRED_HEADER + "," + heading, Format.CSV))
                 .hasMessageStartingWith("line 1: column 8 '%s': is not a field, but resembles %s ", heading, field);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Destination name", "Source station", "Equipment", "Machine", "Owner", "Notes"})
+    void ignoresHeadingThatResemblesNoRule(String heading) throws IOException {
+        assertThat(parseSheet(REQUIRED_HEADER + "," + heading, Format.CSV).getIgnoredColumns())
+                .containsExactly(heading);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10.3.1.10, source_prefix", "10.3.0.0/16, source_prefix", "239.1.1.1, group_ip"})
+    void rejectsAddressUnderAnyHeading(String cell, String field) throws IOException {
+        assertThat(parseSheet(REQUIRED_HEADER + ",Absender\nf1,a,b,udp,1,2,3," + cell, Format.CSV)
+                        .getErrors())
+                .singleElement()
+                .asString()
+                .startsWith("line 2: column 8 'Absender': is not a field, but resembles " + field);
+    }
+
+    /** A quadratic search for the trailing spaces exceeds the test's timeout. */
+    @Test
+    void readsCellWithAMillionSpaces() throws IOException {
+        String text = REQUIRED_HEADER + ",#note\nf1,a,b,udp,1,2,3,x" + " ".repeat(1_000_000) + "x\n";
+
+        assertThat(parseSheet(text, Format.CSV).getRows()).hasSize(1);
     }
 
     @Test
@@ -265,7 +303,8 @@ class FlowFilesTest {
                 .hasMessage("a line exceeds 1 MiB");
         assertThatThrownBy(() -> parseSheet(HEADER.replace("_us", ""), Format.CSV))
                 .hasMessage("line 1: the header lacks column max_latency_us (or Max latency with us or ms)");
-        assertThatThrownBy(() -> FlowFiles.readSheet(new ByteArrayInputStream(HEADER.getBytes(UTF_16)), Format.CSV))
+        assertThatThrownBy(() ->
+                        FlowFiles.readSheet(new ByteArrayInputStream(HEADER.getBytes(UTF_16)), Format.CSV, Map.of()))
                 .hasMessageContaining("not UTF-8");
     }
 
@@ -311,6 +350,6 @@ class FlowFilesTest {
     }
 
     private static FlowSheet parseSheet(String text, Format format) throws IOException {
-        return FlowFiles.readSheet(new ByteArrayInputStream(text.getBytes(UTF_8)), format);
+        return FlowFiles.readSheet(new ByteArrayInputStream(text.getBytes(UTF_8)), format, Map.of());
     }
 }

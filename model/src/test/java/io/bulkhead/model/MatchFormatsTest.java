@@ -1,6 +1,8 @@
 package io.bulkhead.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +17,8 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** LANs in network.json, and the matches of flows in JSON and CSV. The JSON below has ' for ". */
 class MatchFormatsTest {
     private static final ObjectMapper MAPPER = new ObjectMapper().registerModule(FlowSpecJson.createModule());
+    private static final String BASIC_HEADER = "id,source,destination,protocol,port,bandwidth_kbps,max_latency_us\n";
     private static final String GOOSE = "'ethernet': {'destination_mac': '01:0c:cd:01:00:01', 'ether_type': '0x88b8'";
     private static final String LAN =
             "'prefixes': ['10.1.1.0/24'], 'gateway_ip': '10.1.1.1', 'next_hop_mac': '02:00:00:00:00:fe'";
@@ -137,28 +142,87 @@ class MatchFormatsTest {
         }
     }
 
-    @Test
-    void rowKeepsTheStoredPrefixOnlyForTheSameService() throws IOException {
-        FlowSpec stored = parseSpec("f", "'protocol': 'tcp', 'port': 22, 'source_prefix': '10.1.1.7'");
-        String header = "id,source,destination,protocol,port,bandwidth_kbps,max_latency_us\n";
+    @ParameterizedTest
+    @ValueSource(strings = {"f,a,b,udp,2222,1,1", "f,a,b,tcp,22,1,1", "f,c,d,udp,22,1,1"})
+    void rowKeepsTheStoredAddressesWithAnotherServiceOrEndpoint(String row) throws IOException {
+        FlowSpec stored = parseSpec(
+                "f",
+                "'protocol': 'udp', 'port': 22, 'source_prefix': '10.1.1.7', 'destination_prefix': '10.2.1.7', 'allow_fragments': true");
 
-        assertThat(parseSheet(header + "f,a,b,tcp,22,1,1\n", Format.CSV)
-                        .getRows()
-                        .get(0)
-                        .mergeSpec(stored))
-                .isEqualTo(stored);
-        assertThat(parseSheet(header + "f,c,b,tcp,22,1,1\n", Format.CSV)
-                        .getRows()
-                        .get(0)
-                        .mergeSpec(stored)
-                        .hasSourcePrefix())
-                .isFalse();
-        FlowSpec stream = parseSpec("f", GOOSE + "}");
-        assertThat(parseSheet(createJson("f", GOOSE + "}"), Format.JSONL)
-                        .getRows()
-                        .get(0)
-                        .mergeSpec(stored))
-                .isEqualTo(stream);
+        FlowSpec spec = parseRow(BASIC_HEADER + row, Format.CSV, stored);
+
+        assertThat(spec.getSourcePrefix()).isEqualTo(stored.getSourcePrefix());
+        assertThat(spec.getDestinationPrefix()).isEqualTo(stored.getDestinationPrefix());
+        assertThat(spec.getAllowFragments()).isTrue();
+    }
+
+    @Test
+    void rowIsInvalidIfItKeepsAFieldThatNoLongerFits() throws IOException {
+        FlowSpec stored = parseSpec("f", "'protocol': 'tcp', 'port': 22, 'source_prefix': '10.1.1.7'");
+
+        assertThat(parseSheet(createJson("f", GOOSE + "}"), Format.JSONL, stored)
+                        .getErrors())
+                .singleElement()
+                .asString()
+                .contains("source_prefix: must be absent with ethernet", "the row omits source_prefix");
+        assertThat(parseRow(createJson("f", GOOSE + "}, 'source_prefix': null"), Format.JSONL, stored))
+                .isEqualTo(parseSpec("f", GOOSE + "}"));
+    }
+
+    @Test
+    void rowKeepsTheTagOfAStreamButNoHeaderBesideAProtocol() throws IOException {
+        FlowSpec stored = parseSpec("f", GOOSE + ", 'vlan_id': 0, 'pcp': 4}");
+
+        assertThat(parseRow(createJson("f", GOOSE + "}"), Format.JSONL, stored)).isEqualTo(stored);
+        assertThat(parseRow(createJson("f", GOOSE + ", 'vlan_id': null, 'pcp': null}"), Format.JSONL, stored))
+                .isEqualTo(parseSpec("f", GOOSE + "}"));
+        assertThat(parseRow(BASIC_HEADER + "f,a,b,udp,1,1,1", Format.CSV, stored))
+                .isEqualTo(parseSpec("f", "'protocol': 'udp', 'port': 1"));
+    }
+
+    @Test
+    void rowWithDestinationsKeepsTheGroupAndReplacesTheDestination() throws IOException {
+        FlowSpec stored = parseSpec("f", "'protocol': 'udp', 'port': 1, 'group_ip': '239.1.1.1'");
+
+        assertThat(parseRow(
+                        BASIC_HEADER.replace("destination", "destinations") + "f,a,b|c,udp,2,1,1", Format.CSV, stored))
+                .isEqualTo(stored.toBuilder()
+                        .setPort(2)
+                        .clearDestination()
+                        .addAllDestinations(List.of("b", "c"))
+                        .build());
+    }
+
+    @Test
+    void rowsDoNotOverlapIfTheirKeptPrefixesDiffer() throws IOException {
+        FlowSpec first = parseSpec("f", "'protocol': 'udp', 'port': 1, 'source_prefix': '10.1.1.7'");
+        FlowSpec second = parseSpec("g", "'protocol': 'udp', 'port': 1, 'source_prefix': '10.1.1.8'");
+
+        assertThat(parseSheet(BASIC_HEADER + "f,a,b,udp,1,1,1\ng,a,b,udp,1,1,1\n", Format.CSV, first, second)
+                        .getRows())
+                .map(FlowSheet.Row::spec)
+                .containsExactly(first, second);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"010, false", "00A, false", "1F0, false", "005, true", "0, true", "16, true"})
+    void vlanIdIsRejectedIfItLooksHexadecimal(String cell, boolean isValid) throws IOException {
+        FlowSheet sheet = parseSheet(
+                "id,source,destination,bandwidth_kbps,max_latency_us,ethernet.destination_mac,ethernet.ether_type,ethernet.pcp,ethernet.vlan_id\n"
+                        + "f,a,b,1,1,01-0C-CD-01-00-01,0x88B8,4," + cell,
+                Format.CSV);
+
+        assertThat(sheet.getRows()).hasSize(isValid ? 1 : 0);
+        assertThat(sheet.getErrors()).allMatch(error -> error.message().contains("must be decimal"));
+    }
+
+    @Test
+    void parserEndsAtTheLimitOfAList() {
+        String destinations =
+                IntStream.range(0, 1_000).mapToObj(index -> "'r" + index + "'").collect(joining(","));
+
+        assertThatThrownBy(() -> parseSpec("f", GOOSE + "}, 'destinations': [" + destinations + "]"))
+                .hasMessageStartingWith("destinations 'r256': must have at most 16 entries");
     }
 
     @Test
@@ -210,7 +274,16 @@ class MatchFormatsTest {
         return FlowSpecJson.parseSpec(MAPPER.readTree(createJson(id, fields)));
     }
 
-    private static FlowSheet parseSheet(String text, Format format) throws IOException {
-        return FlowFiles.readSheet(new ByteArrayInputStream(text.getBytes(UTF_8)), format);
+    private static FlowSpec parseRow(String text, Format format, FlowSpec storedSpec) throws IOException {
+        FlowSheet sheet = parseSheet(text, format, storedSpec);
+        assertThat(sheet.getErrors()).isEmpty();
+        return sheet.getRows().get(0).spec();
+    }
+
+    private static FlowSheet parseSheet(String text, Format format, FlowSpec... storedSpecs) throws IOException {
+        return FlowFiles.readSheet(
+                new ByteArrayInputStream(text.getBytes(UTF_8)),
+                format,
+                Stream.of(storedSpecs).collect(toMap(FlowSpec::getId, spec -> spec)));
     }
 }

@@ -2,8 +2,8 @@ package io.bulkhead.cli.api;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Change;
 import io.bulkhead.client.ChangeResult;
@@ -88,7 +88,8 @@ final class FlowImportCommand extends ApiCommand {
 
     @Override
     protected int execute(BulkheadClient client) throws IOException, InterruptedException {
-        FlowSheet sheet = FlowFiles.readSheet(file);
+        loadStoredFlows(client);
+        FlowSheet sheet = FlowFiles.readSheet(file, Maps.transformValues(storedFlows, StoredFlow::spec));
         if (sheet.getRows().isEmpty() && sheet.getErrors().isEmpty()) {
             throw new IOException(file + ": the file has no flows");
         }
@@ -96,13 +97,12 @@ final class FlowImportCommand extends ApiCommand {
             printMessage("Warning: ignoring the unknown columns " + String.join(", ", sheet.getIgnoredColumns()));
         }
         errors.addAll(sheet.getErrors());
-        loadStoredFlows(client);
         if (sheet.getRows().stream().anyMatch(this::needsQuota)) {
             FlowLimitCheck.checkLimits(
                     client,
                     sheet.getRows().stream()
                             .filter(this::addsFlow)
-                            .map(this::mergeSpec)
+                            .map(Row::spec)
                             .toList(),
                     sheet.getRows().stream()
                             .mapToLong(this::countAddedExclusions)
@@ -139,39 +139,40 @@ final class FlowImportCommand extends ApiCommand {
         });
     }
 
-    private FlowSpec mergeSpec(Row row) {
+    private @Nullable FlowSpec findStoredSpec(Row row) {
         StoredFlow stored = storedFlows.get(row.spec().getId());
-        return stored == null ? row.spec() : row.mergeSpec(stored.spec());
+        return stored == null ? null : stored.spec();
     }
 
     /** A flow with a new match counts beside the one that it replaces, until the switches have dropped that. */
     private boolean addsFlow(Row row) {
-        StoredFlow stored = storedFlows.get(row.spec().getId());
-        return stored == null || !FlowOverlay.hasSameMatches(stored.spec(), mergeSpec(row));
+        return !FlowOverlay.hasSameMatches(findStoredSpec(row), row.spec());
     }
 
     private boolean needsQuota(Row row) {
         StoredFlow stored = storedFlows.get(row.spec().getId());
-        return stored == null || addsFlow(row) || FlowOverlay.exceedsExclusionAllowance(stored.spec(), mergeSpec(row));
+        return stored == null || addsFlow(row) || FlowOverlay.exceedsExclusionAllowance(stored.spec(), row.spec());
     }
 
     private int countAddedExclusions(Row row) {
-        StoredFlow stored = storedFlows.get(row.spec().getId());
-        return FlowOverlay.countAddedExclusions(stored == null ? null : stored.spec(), mergeSpec(row));
+        return FlowOverlay.countAddedExclusions(findStoredSpec(row), row.spec());
     }
 
     /** Returns the valid rows, and adds an error for each of the others. */
-    private List<Row> validateRows(BulkheadClient client, List<Row> rows) throws InterruptedException {
+    private List<Row> validateRows(BulkheadClient client, List<Row> rows) throws IOException, InterruptedException {
         Map<Integer, String> errorsByIndex = PutValidation.findErrors(
                 client,
                 storedFlows.values().stream().map(StoredFlow::spec).toList(),
-                rows.stream().map(this::mergeSpec).toList());
-        errorsByIndex.forEach(
-                (index, error) -> errors.add(new RowError(rows.get(index).lineNumber(), error)));
+                rows.stream().map(Row::spec).toList());
+        errorsByIndex.forEach((index, error) -> addError(rows.get(index), error));
         return IntStream.range(0, rows.size())
                 .filter(index -> !errorsByIndex.containsKey(index))
                 .mapToObj(rows::get)
                 .toList();
+    }
+
+    private void addError(Row row, String error) {
+        errors.add(new RowError(row.lineNumber(), error + row.explainKeptFields(error, findStoredSpec(row))));
     }
 
     /** Returns the imported rows. A row whose flow another client has changed meanwhile is merged and sent again. */
@@ -186,7 +187,7 @@ final class FlowImportCommand extends ApiCommand {
                 loadStoredFlows(client);
                 rejections = uploadRows(client, List.copyOf(rejections.keySet()), importedRows);
             }
-            rejections.forEach((row, problem) -> errors.add(new RowError(row.lineNumber(), problem.detail())));
+            rejections.forEach((row, problem) -> addError(row, problem.detail()));
         } catch (IOException e) {
             throw new IOException(
                     importedRows.size() + " of " + rows.size() + " rows are imported, and one more batch may be;"
@@ -226,20 +227,15 @@ final class FlowImportCommand extends ApiCommand {
     /** The precondition protects a rule that another operator sets during the import. */
     private Change createPut(Row row) {
         StoredFlow stored = storedFlows.get(row.spec().getId());
-        Change put = Change.createPut(mergeSpec(row));
-        return row.omittedFields().isEmpty() ? put : put.withExpectedRevision(stored == null ? 0 : stored.revision());
+        Change put = Change.createPut(row.mergeSpec(findStoredSpec(row)));
+        return row.omitsFields() ? put.withExpectedRevision(stored == null ? 0 : stored.revision()) : put;
     }
 
     /** Counts, by field, the flows that keep a stored rule because their row omits it. */
     private Map<String, Integer> countKeptRules(List<Row> rows) {
         Map<String, Integer> counts = new TreeMap<>();
         for (Row row : rows) {
-            FlowSpec merged = mergeSpec(row);
-            for (FieldDescriptor field : row.omittedFields()) {
-                if (!merged.getField(field).equals(row.spec().getField(field))) {
-                    counts.merge(field.getName(), 1, Integer::sum);
-                }
-            }
+            row.listKeptFields(findStoredSpec(row)).forEach(field -> counts.merge(field, 1, Integer::sum));
         }
         return counts;
     }
@@ -251,7 +247,7 @@ final class FlowImportCommand extends ApiCommand {
             StoredFlow stored = storedFlows.get(row.spec().getId());
             if (stored == null) {
                 newCount++;
-            } else if (!stored.spec().equals(row.mergeSpec(stored.spec()))) {
+            } else if (!stored.spec().equals(row.spec())) {
                 replacedIds.add(row.spec().getId());
             }
         }

@@ -1,5 +1,6 @@
 package io.bulkhead.cli.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Change;
@@ -9,6 +10,7 @@ import io.bulkhead.model.FlowOverlay;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.match.MatchConflicts;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +31,19 @@ final class PutValidation {
 
     /** Returns the error of each invalid put, by its index in {@code specs}. */
     static Map<Integer, String> findErrors(BulkheadClient client, List<FlowSpec> storedSpecs, List<FlowSpec> specs)
-            throws InterruptedException {
+            throws IOException, InterruptedException {
         List<ChangeResult> results = submitDryRuns(client, specs);
-        FlowOverlay overlay = new FlowOverlay(new FlowOverlay.Base() {});
+        Map<String, String> portGroups = new HashMap<>();
+        for (JsonNode endpoint : client.getJson("/v1/endpoints", Map.of()).path("endpoints")) {
+            portGroups.put(
+                    endpoint.path("id").asText(), endpoint.path("port_group").asText());
+        }
+        FlowOverlay overlay = new FlowOverlay(new FlowOverlay.Base() {
+            @Override
+            public String getPortGroup(String endpoint) {
+                return portGroups.getOrDefault(endpoint, endpoint);
+            }
+        });
         storedSpecs.forEach(overlay::putFlow);
         Map<Integer, String> errors = new HashMap<>();
         for (int index = 0; index < specs.size(); index++) {
@@ -47,7 +59,10 @@ final class PutValidation {
         return errors;
     }
 
-    /** A dry run does not know the earlier batches, so the overlay decides these errors. */
+    /**
+     * A dry run does not know the earlier batches, so the overlay decides these errors. The specifications are valid by
+     * themselves, so an error about {@code diversity_group} is that of a full group.
+     */
     private static boolean isConflict(Problem problem) {
         return (problem.status() == 409 && problem.field() != null && MatchConflicts.FIELDS.contains(problem.field()))
                 || "diversity_group".equals(problem.field());

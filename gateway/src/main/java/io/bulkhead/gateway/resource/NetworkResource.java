@@ -10,6 +10,7 @@ import io.bulkhead.gateway.parent.FlowMirror;
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.match.MatchRules;
 import io.bulkhead.model.match.Prefixes;
 import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.FlowHealth;
@@ -50,7 +51,7 @@ public final class NetworkResource {
 
     private record Quarantine(String domain, boolean quarantined) {}
 
-    private record Endpoint(String id, String domain, List<String> addresses) {}
+    private record Endpoint(String id, String domain, String portGroup, List<String> addresses) {}
 
     private final ParentLink parent;
     private final ChangeSender sender;
@@ -92,6 +93,7 @@ public final class NetworkResource {
                         .map(endpoint -> new Endpoint(
                                 endpoint.getId(),
                                 inventory.getDomainId(endpoint.getDomain()),
+                                MatchRules.getPortGroup(endpoint),
                                 Prefixes.listPrefixes(endpoint).stream()
                                         .map(Prefixes::formatPrefix)
                                         .toList()))
