@@ -18,6 +18,8 @@ public final class FlowHealths {
     /** The least severe first. A flow is only as healthy as its worst receiver. */
     private static final List<Level> SEVERITIES = List.of(Level.OK, Level.DEGRADED, Level.UNKNOWN, Level.DOWN);
 
+    static final FlowHealth REMOVAL_UNCONFIRMED = createHealth(Level.UNKNOWN, Cause.REMOVAL_UNCONFIRMED);
+
     private static final FlowHealth NOT_INSTALLED = createHealth(Level.DOWN, Cause.NOT_INSTALLED);
     private static final FlowHealth PATH_FAILED = createHealth(Level.DOWN, Cause.PATH_FAILED);
     private static final FlowHealth NO_STANDBY = createHealth(Level.DEGRADED, Cause.NO_STANDBY);
@@ -30,7 +32,7 @@ public final class FlowHealths {
         if (flow.getState() == FlowState.DELETED) {
             return NOT_INSTALLED;
         }
-        if (flow.getReceiversCount() > 0) {
+        if (flow.getReceiversCount() > 0 && !flow.hasHealth()) {
             return flow.getReceiversList().stream()
                     .map(FlowHealths::computeHealth)
                     .max(Comparator.comparingInt(health -> SEVERITIES.indexOf(health.getLevel())))

@@ -3,6 +3,7 @@ package io.bulkhead.gateway.parent;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Receivers;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -57,15 +58,32 @@ final class JoinedFlows {
         }
         FlowRecord.Builder joined =
                 latest.getSpec().getDestinationsCount() == 0 ? latest.toBuilder() : joinReceivers(latest, parts);
-        boolean awaitsRemoval = parts.values().stream()
-                .anyMatch(other -> other.getDeleteRequested() && other.getState() != FlowState.DELETED);
-        if (awaitsRemoval && joined.getState() != FlowState.REFUSED) {
-            joined.setState(FlowState.PENDING);
+        for (FlowRecord other : parts.values()) {
+            if (other.getDeleteRequested() && other.getState() != FlowState.DELETED) {
+                joined.setState(FlowState.PENDING).clearRefusal();
+                if (!isListed(other, latest) && contradictsHealth(other, joined.build())) {
+                    joined.setHealth(FlowHealths.REMOVAL_UNCONFIRMED);
+                }
+            }
         }
         return joined.setSequence(part.getSequence())
                 .setChangedAtMs(part.getChangedAtMs())
                 .setCause(part.getCause())
                 .build();
+    }
+
+    private static boolean isListed(FlowRecord part, FlowRecord latest) {
+        return Receivers.listFlows(Receivers.toRequest(latest.getSpec())).stream()
+                .anyMatch(spec -> spec.getId().equals(part.getSpec().getId()));
+    }
+
+    /** A removal that is merely in progress does not show while the listed receivers forward. */
+    private static boolean contradictsHealth(FlowRecord removedPart, FlowRecord joined) {
+        return switch (FlowHealths.computeHealth(removedPart).getLevel()) {
+            case UNKNOWN -> true;
+            case DOWN -> false;
+            default -> FlowHealths.computeHealth(joined).getLevel() == FlowHealth.Level.DOWN;
+        };
     }
 
     private static FlowRecord.Builder joinReceivers(FlowRecord latest, Map<String, FlowRecord> parts) {

@@ -6,9 +6,13 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Receivers;
 import io.bulkhead.protocol.FlowFeed;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.PathRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class JoinedFlowsTest {
     private static final FlowSpec BOTH = createRequest("a", "b");
@@ -59,6 +63,37 @@ class JoinedFlowsTest {
 
         applyRecord(createRecord(BOTH, 1, 2, FlowState.DELETED).setDeleteRequested(true));
         assertStates(FlowState.DELETED, FlowState.DELETED, FlowState.DELETED);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OK", "UNKNOWN"})
+    void refusedStreamIsNotDownWhileAnOmittedReceiverMayForward(FlowHealth.Level omittedLevel) {
+        FlowRecord.Builder omitted = createOmittedRecord(omittedLevel);
+
+        applyRecord(omitted);
+        applyRecord(createRecord(FIRST, 0, 2, FlowState.REFUSED));
+        assertStates(FlowState.PENDING, FlowState.REFUSED);
+        assertThat(FlowHealths.computeHealth(mirror.findFlow("s"))).isEqualTo(FlowHealths.REMOVAL_UNCONFIRMED);
+
+        applyRecord(omitted.setState(FlowState.DELETED));
+        assertStates(FlowState.REFUSED, FlowState.REFUSED);
+        assertThat(FlowHealths.computeHealth(mirror.findFlow("s")).getLevel()).isEqualTo(FlowHealth.Level.DOWN);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OK", "UNKNOWN"})
+    void forwardingStreamShowsARemovalOnlyOnceItIsOverdue(FlowHealth.Level omittedLevel) {
+        applyRecord(createOmittedRecord(omittedLevel));
+        applyRecord(createRecord(FIRST, 0, 2, FlowState.INSTALLED).addPaths(PathRecord.getDefaultInstance()));
+
+        assertThat(FlowHealths.computeHealth(mirror.findFlow("s")).getLevel()).isEqualTo(omittedLevel);
+    }
+
+    private static FlowRecord.Builder createOmittedRecord(FlowHealth.Level level) {
+        FlowRecord.Builder omitted = createRecord(BOTH, 1, 2, FlowState.PENDING).setDeleteRequested(true);
+        return omitted.setSpec(Receivers.markOmitted(omitted.getSpec(), FIRST))
+                .addPaths(PathRecord.getDefaultInstance())
+                .setHealth(FlowHealth.newBuilder().setLevel(level));
     }
 
     private static FlowSpec createRequest(String... receivers) {
