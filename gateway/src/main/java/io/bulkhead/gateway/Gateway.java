@@ -3,6 +3,7 @@ package io.bulkhead.gateway;
 import io.bulkhead.deployment.GatewayConfig;
 import io.bulkhead.deployment.PeerAddresses;
 import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.gateway.http.WorkerQueue;
 import io.bulkhead.transport.Address;
 import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Transport;
@@ -27,8 +28,6 @@ public final class Gateway implements AutoCloseable {
     /** Vert.x's default of 2 s logs a stack trace for an ordinary start on a busy machine. */
     private static final Duration BLOCKED_LOOP_WARNING_DELAY = Duration.ofSeconds(30);
 
-    private static final int WORKER_THREAD_COUNT = 4;
-
     private final Credentials credentials;
     private final Transport transport;
     private final Vertx vertx;
@@ -47,7 +46,7 @@ public final class Gateway implements AutoCloseable {
         vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
                 .setMaxEventLoopExecuteTime(BLOCKED_LOOP_WARNING_DELAY.toNanos())
-                .setWorkerPoolSize(WORKER_THREAD_COUNT)
+                .setWorkerPoolSize(WorkerQueue.WORKER_COUNT)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         server = new ApiServer(config, directory, credentials, transport, clock, parentTimeout);
         try {

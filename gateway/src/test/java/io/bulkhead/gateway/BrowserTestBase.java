@@ -1,8 +1,5 @@
 package io.bulkhead.gateway;
 
-import java.time.Duration;
-import java.util.Objects;
-import org.openqa.selenium.NoSuchElementException;
 import static io.bulkhead.gateway.TestCluster.ADMIN_TOKEN;
 import static io.bulkhead.gateway.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,11 +10,14 @@ import com.sun.security.auth.module.UnixSystem;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.openqa.selenium.By;
+import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -97,7 +97,9 @@ abstract class BrowserTestBase extends GatewayTestBase {
     void awaitText(String selector, String text) {
         await().atMost(TIMEOUT)
                 .ignoreExceptionsInstanceOf(WebDriverException.class)
-                .untilAsserted(() -> assertThat(browser.findElement(By.cssSelector(selector)).getText()).contains(text));
+                .untilAsserted(() -> assertThat(
+                                browser.findElement(By.cssSelector(selector)).getText())
+                        .contains(text));
     }
 
     /** The map is a canvas, so this asks the Cytoscape instance that is registered on its container. */

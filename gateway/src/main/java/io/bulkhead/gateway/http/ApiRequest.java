@@ -32,6 +32,7 @@ public final class ApiRequest {
     private final byte[] body;
     private final Supplier<Future<?>> revocationCheck;
     private final ResponseBudget responseBudget;
+    private final WorkerQueue workerQueue;
 
     /** Set once the request is a change for the parent. No later error may hide that it was applied. */
     private volatile boolean isChange;
@@ -41,7 +42,9 @@ public final class ApiRequest {
             TokenRecord token,
             byte[] body,
             Supplier<Future<?>> revocationCheck,
-            ResponseBudget responseBudget) {
+            ResponseBudget responseBudget,
+            WorkerQueue workerQueue) {
+        this.workerQueue = workerQueue;
         this.responseBudget = responseBudget;
         this.revocationCheck = revocationCheck;
         this.context = context;
@@ -154,7 +157,15 @@ public final class ApiRequest {
 
     /** Encodes a large response on a worker thread, so that it delays no event. */
     public Future<Void> sendLargeJson(Supplier<Object> valueSupplier) {
-        return runOnWorker(() -> reserveBody(Json.encodeValue(valueSupplier.get())))
+        return sendSnapshotJson(() -> Future.succeededFuture(valueSupplier));
+    }
+
+    /** As {@link #sendLargeJson}, but calls {@code takeSnapshot} on the event loop, and only once a worker is free. */
+    public Future<Void> sendSnapshotJson(Supplier<Future<Supplier<Object>>> takeSnapshot) {
+        return runAtTurn(() -> takeSnapshot
+                        .get()
+                        .compose(valueSupplier -> context.vertx()
+                                .executeBlocking(() -> reserveBody(Json.encodeValue(valueSupplier.get())), false)))
                 .compose(encoded -> sendReservedBody(200, "application/json", encoded));
     }
 
@@ -190,7 +201,11 @@ public final class ApiRequest {
     }
 
     public <T> Future<T> runOnWorker(Callable<T> task) {
-        return context.vertx().executeBlocking(task, false);
+        return runAtTurn(() -> context.vertx().executeBlocking(task, false));
+    }
+
+    private <T> Future<T> runAtTurn(Supplier<Future<T>> task) {
+        return workerQueue.runTask(getOwner(), !isChange, getResponse()::closed, task);
     }
 
     public static long parseLong(String name, String text, long minimum, long maximum) {

@@ -40,12 +40,14 @@ public final class ApiRouter {
     private final Authorizer authorizer;
     private final Admission admission = new Admission();
     private final ResponseBudget responseBudget = new ResponseBudget();
+    private final WorkerQueue workerQueue;
     private final Histogram durations;
 
     public ApiRouter(Vertx vertx, JsonNode document, Authorizer authorizer, PrometheusRegistry registry) {
         this.router = Router.router(vertx);
         this.unboundOperations = Operation.parseOperations(document);
         this.authorizer = authorizer;
+        this.workerQueue = new WorkerQueue(vertx);
         this.durations = Histogram.builder()
                 .name("bulkhead_gateway_request_duration_seconds")
                 .help("Time from the head of an API request to the end of its response")
@@ -119,7 +121,12 @@ public final class ApiRouter {
                     ? Future.succeededFuture(new byte[0])
                     : admission.admitAnonymousRequest(context, operation.maxBodyBytes());
             body.compose(bytes -> handler.apply(new ApiRequest(
-                            context, TokenRecord.getDefaultInstance(), bytes, Future::succeededFuture, responseBudget)))
+                            context,
+                            TokenRecord.getDefaultInstance(),
+                            bytes,
+                            Future::succeededFuture,
+                            responseBudget,
+                            workerQueue)))
                     .onFailure(context::fail);
             return;
         }
@@ -135,7 +142,8 @@ public final class ApiRouter {
                                 authorizer.checkToken(context.request(), operation.id(), role, token),
                                 body,
                                 authorizer.createRevocationCheck(context.request(), operation.id(), token),
-                                responseBudget)))
+                                responseBudget,
+                                workerQueue)))
                 .compose(request -> runHandler(context, operation, handler, request))
                 .onFailure(context::fail);
     }

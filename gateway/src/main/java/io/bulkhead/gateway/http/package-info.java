@@ -7,6 +7,7 @@
  *   <li>A gateway has 2,048 requests, 64 MiB of bodies or 128 streams in progress. This applies to every request.
  *   <li>A gateway has 128 MiB of unread responses, or an eighth of its heap. This applies to reads above 256 KiB; at a
  *       quarter more, all reads and batches.
+ *   <li>A listing, report or batch has waited 5 s for one of the 4 workers, of which a token gets 3.
  *   <li>A gateway has 32 logins in progress. This applies to logins.
  *   <li>A gateway has 2 availability reports of all flows in progress. This applies to such reports.
  *   <li>A gateway has 16 reads of the audit log in progress. This applies to such reads.

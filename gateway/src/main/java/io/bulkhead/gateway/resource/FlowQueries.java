@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -112,45 +113,52 @@ public final class FlowQueries {
     private Future<?> listFlows(ApiRequest request) {
         int limit = (int) request.getLongParameter("limit", 1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
         String cursor = Objects.requireNonNullElse(request.findParameter("cursor"), "");
-        return parent.awaitCurrentMirror().compose(unused -> {
+        return sendScan(request, () -> {
             InventoryIndex inventory = parent.getInventory();
             List<FlowRecord> flows =
                     mirror.listFlows(cursor, FlowFilter.parseFilter(request, inventory, lostPaths), limit + 1);
             String nextCursor =
                     flows.size() > limit ? flows.get(limit - 1).getSpec().getId() : null;
             long sequence = mirror.getSequence();
-            return request.sendLargeJson(() -> new Page(
+            return () -> new Page(
                     flows.stream()
                             .limit(limit)
                             .map(flow -> FlowView.create(flow, inventory))
                             .toList(),
                     nextCursor,
-                    sequence));
+                    sequence);
         });
     }
 
     private Future<?> countFlows(ApiRequest request) {
-        return parent.awaitCurrentMirror().compose(unused -> {
+        return sendScan(request, () -> {
             Predicate<FlowRecord> filter = FlowFilter.parseFilter(request, parent.getInventory(), lostPaths);
-            return request.sendJson(
-                    200,
-                    Map.of(
-                            "count",
-                            mirror.listFlows("", filter, Integer.MAX_VALUE).size()));
+            int count = mirror.listFlows("", filter, Integer.MAX_VALUE).size();
+            return () -> Map.of("count", count);
         });
     }
 
     /** Pages would lack a flow that is put again under an earlier ID between two of them. */
     private Future<?> exportFlows(ApiRequest request) {
-        request.requireResponseCapacity();
-        return parent.awaitCurrentMirror().compose(unused -> {
+        return sendScan(request, () -> {
+            request.requireResponseCapacity();
             // Importing a pending delete would revive the flow.
             Predicate<FlowRecord> filter = FlowFilter.parseFilter(request, parent.getInventory(), lostPaths)
                     .and(flow -> !flow.getDeleteRequested() || flow.getState() == FlowState.DELETED);
             List<FlowRecord> flows = mirror.listFlows("", filter, Integer.MAX_VALUE);
             long sequence = mirror.getSequence();
-            return request.sendLargeJson(
-                    () -> new Export(flows.stream().map(FlowRecord::getSpec).toList(), sequence));
+            return () -> new Export(flows.stream().map(FlowRecord::getSpec).toList(), sequence);
+        });
+    }
+
+    /** Runs {@code scan} on a complete mirror at the request's turn, and builds its response on a worker. */
+    private Future<?> sendScan(ApiRequest request, Supplier<Supplier<Object>> scan) {
+        return parent.awaitCurrentMirror().compose(unused -> {
+            long sequence = mirror.getSequence();
+            // The mirror may have begun a new copy during the wait.
+            return request.sendSnapshotJson(
+                    () -> (mirror.hasReached(sequence) ? Future.<Void>succeededFuture() : parent.awaitCurrentMirror())
+                            .map(complete -> scan.get()));
         });
     }
 
