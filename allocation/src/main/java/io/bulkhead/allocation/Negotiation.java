@@ -1,6 +1,8 @@
 package io.bulkhead.allocation;
 
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
@@ -122,6 +124,15 @@ public final class Negotiation implements RoundSearch {
     @Override
     public Step advanceBriefly(TopologyView view, long[] residualKbps) {
         return getPlanner(view).advance(view, residualKbps, cuts, true);
+    }
+
+    @Override
+    public Step createInconclusiveResult() {
+        Refusal refusal = Refusal.newBuilder()
+                .setReason(RefusalReason.SEARCH_LIMIT)
+                .setDetail("the search ended with an internal error, which the controller has logged")
+                .build();
+        return new Step.Refused(refusal, CapacityDeficit.NONE, false);
     }
 
     /** Returns the number of searches and branches in the latest advance, which is a deterministic measure of its CPU time. */

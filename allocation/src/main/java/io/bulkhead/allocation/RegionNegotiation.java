@@ -32,8 +32,9 @@ public final class RegionNegotiation implements RoundSearch {
 
     private static final int MAX_ROUND_COUNT = 24;
 
-    private static final Step.Answered NO_LEG_AT_ALL = createRejection(false);
-    private static final Step.Answered ENDPOINT_UNAVAILABLE = createRejection(true);
+    private static final Step.Answered NO_LEG_AT_ALL = createRejection(CostCorrection.newBuilder());
+    private static final Step.Answered ENDPOINT_UNAVAILABLE =
+            createRejection(CostCorrection.newBuilder().setEndpointUnavailable(true));
 
     private final RegionRequest request;
     private final Demand demand;
@@ -57,8 +58,7 @@ public final class RegionNegotiation implements RoundSearch {
         demand = request.demand;
     }
 
-    private static Step.Answered createRejection(boolean isEndpointUnavailable) {
-        CostCorrection.Builder correction = CostCorrection.newBuilder().setEndpointUnavailable(isEndpointUnavailable);
+    private static Step.Answered createRejection(CostCorrection.Builder correction) {
         return new Step.Answered(
                 LegAnswer.newBuilder().setCorrection(correction).build(), List.of(), List.of());
     }
@@ -100,6 +100,11 @@ public final class RegionNegotiation implements RoundSearch {
         return request.message.getSidesCount() > 1
                 ? new Step.Deferred(() -> advance(view, residualKbps))
                 : advance(view, residualKbps);
+    }
+
+    @Override
+    public Step createInconclusiveResult() {
+        return createRejection(CostCorrection.newBuilder().setInconclusive(true));
     }
 
     @Override

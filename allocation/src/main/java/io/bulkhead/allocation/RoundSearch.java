@@ -13,6 +13,9 @@ public interface RoundSearch {
     /** Returns the next step, or {@link Step.Deferred} in place of a long search. {@code residualKbps} must not change afterwards. */
     Step advanceBriefly(TopologyView view, long[] residualKbps);
 
+    /** Returns the final step of a search that cannot go on. It proves nothing about the paths that exist. */
+    Step createInconclusiveResult();
+
     /** Returns a deterministic measure of the latest advance's CPU time. */
     int getLastNodeCount();
 

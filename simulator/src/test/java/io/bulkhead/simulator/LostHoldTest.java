@@ -2,12 +2,15 @@ package io.bulkhead.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -121,5 +124,39 @@ class LostHoldTest {
 
         assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(flow))).isLessThan(DEADLINE_MS + 300);
         assertThat(fixture.isRoutedThrough(flow, "y")).isTrue();
+    }
+
+    /** A region searches each pair on a worker, and the reports arrive before, during and after that search. */
+    @ParameterizedTest
+    @ValueSource(ints = {900, 1_200, 1_500, 2_000})
+    void regionInstallsPairsBesideADomainThatEndsHoldsDuringTheirSearch(int delayUs) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                Maps.toMap(List.of("p", "x", "q", "r", "y", "s", "z"), domainId -> "middle"),
+                "200 a p x q e",
+                "400 a r y s e",
+                "600 p z q");
+        Script liar = fixture.liar.getScript("x");
+        liar.commandFilter = commands -> {
+            requestedKeys.addAll(commands.getReserves().getFlowKeysList());
+            return commands;
+        };
+        liar.reportFilter = report -> {
+            if (report.getRepliesCount() > 0) {
+                fixture.scheduler.schedule(
+                        delayUs * 1_000L,
+                        () -> liar.sendReport(Report.newBuilder().addAllLostHolds(new LinkedHashSet<>(requestedKeys))));
+            }
+            return report;
+        };
+
+        List<FlowSpec> flows = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            requestedKeys.clear();
+            flows.add(fixture.putFlow(createDiverseFlow(fixture, 0), 600));
+        }
+        fixture.runForMs(2 * DEADLINE_MS);
+
+        assertThat(flows).allMatch(flow -> fixture.getRecord(flow).getPathsCount() == 2);
     }
 }

@@ -442,8 +442,7 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
 
     private void dropDomain(RequestDemand demand, int domain) {
         demand.getNegotiation().dropDomain(domain);
-        allocator.endDemand(demand);
-        allocator.beginNegotiation(demand, demand.getNegotiation());
+        allocator.resumeNegotiation(demand);
     }
 
     /**

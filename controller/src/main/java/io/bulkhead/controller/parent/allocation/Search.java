@@ -6,10 +6,15 @@ import io.bulkhead.allocation.Step;
 import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.controller.parent.child.Round;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One advance of a demand's negotiation. It runs on any thread, and reads nothing of the demand, which may end meanwhile. */
 final class Search<T extends Demand> {
+    private static final Logger LOG = LoggerFactory.getLogger(Search.class);
+
     final T demand;
     final int rank;
 
@@ -31,19 +36,31 @@ final class Search<T extends Demand> {
 
     /** Returns the node count. */
     int advanceNegotiation(TopologyView view, long[] availableKbps, CutLedger.Snapshot cuts) {
-        if (hasLostHolds) {
-            negotiation.discardHolds();
-        } else if (answeredRound != null) {
-            answeredRound.passAnswers((answer, domain) -> negotiation.addAnswer(domain, answer));
-        }
-        negotiation.setCuts(cuts);
-        step = negotiation.advanceBriefly(view, availableKbps);
+        runGuarded(() -> {
+            if (hasLostHolds) {
+                negotiation.discardHolds();
+            } else if (answeredRound != null) {
+                answeredRound.passAnswers((answer, domain) -> negotiation.addAnswer(domain, answer));
+            }
+            negotiation.setCuts(cuts);
+            return negotiation.advanceBriefly(view, availableKbps);
+        });
         return negotiation.getLastNodeCount();
     }
 
     /** Requires that {@link #getStep} is a {@link Step.Deferred}. */
     void runDeferredSearch() {
-        step = ((Step.Deferred) getStep()).search().get();
+        runGuarded(((Step.Deferred) getStep()).search());
+    }
+
+    /** The request is stored, so an exception that stopped the controller would stop each of its replicas and successors. */
+    private void runGuarded(Supplier<Step> search) {
+        try {
+            step = search.get();
+        } catch (RuntimeException e) {
+            LOG.error("The search for flow_key {} failed", demand.flowKey, e);
+            step = negotiation.createInconclusiveResult();
+        }
     }
 
     Step getStep() {
