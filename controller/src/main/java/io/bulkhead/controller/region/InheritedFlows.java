@@ -143,7 +143,7 @@ final class InheritedFlows implements RouteTable.Listener {
         }
         UnknownFlow unknown = unknownFlows.get(assignment.getProvisionalKey());
         if (assignment.getProvisionalKey() != request.getFlowKey()
-                && !tryChangeKey(assignment.getProvisionalKey(), request.getFlowKey())) {
+                && !tryChangeKey(assignment.getProvisionalKey(), request)) {
             removeFlow(assignment.getProvisionalKey());
         }
         Flow flow = findOrCreateFlow(request, true);
@@ -181,12 +181,17 @@ final class InheritedFlows implements RouteTable.Listener {
                 && (keyOwner == null ? StateRecovery.isUnsurveyed(flow) : keyOwner.isDeleteRequested());
     }
 
-    /** A restored parent has another key for a flow that was deleted and put again since the backup. The paths must stay. */
-    private boolean tryChangeKey(long formerKey, long key) {
+    /**
+     * A restored parent has another key for a flow that was deleted and put again since the backup. The paths must stay,
+     * unless they lead to another endpoint: a stream's match does not name its only receiver.
+     */
+    private boolean tryChangeKey(long formerKey, Ingress request) {
+        long key = request.getFlowKey();
         Flow flow = flows.findByKey(formerKey);
         if (flow == null
                 || flow.isDeleteRequested()
                 || (StateRecovery.isUnsurveyed(flow) && !getInherited(flow).needsAssignment)
+                || !flow.getSpec().getDestination().equals(request.getSpec().getDestination())
                 || flows.findByKey(key) != null) {
             return false;
         }

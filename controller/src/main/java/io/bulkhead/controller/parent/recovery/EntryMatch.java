@@ -78,19 +78,26 @@ public record EntryMatch(
                         .build();
     }
 
-    /** Of two overlapping matches, returns whether one takes over the other's entry, shares it, or has its own priority. */
+    /** Of two overlapping matches, returns whether one takes over the other's entry, or has its own priority. */
     boolean canCoexist(EntryMatch other) {
-        if (packets == null || other.packets == null) {
-            return packets == null && other.packets == null;
-        }
-        return equals(other)
-                || (source.equals(other.source)
-                        && packets.getReceiver() != 0
-                        && other.packets.getReceiver() != 0
-                        && packets.toBuilder()
-                                .setReceiver(other.packets.getReceiver())
-                                .build()
-                                .equals(other.packets));
+        return equals(other) || (packets == null && other.packets == null);
+    }
+
+    boolean hasReceiver() {
+        return packets != null && packets.getReceiver() != 0;
+    }
+
+    /** Returns whether both are receivers of one stream, which have one entry and one meter at the switch. */
+    boolean sharesEntry(EntryMatch other) {
+        return packets != null
+                && other.packets != null
+                && hasReceiver()
+                && other.hasReceiver()
+                && source.equals(other.source)
+                && packets.toBuilder()
+                        .setReceiver(other.packets.getReceiver())
+                        .build()
+                        .equals(other.packets);
     }
 
     /** A message's own hash code differs between replicas. */

@@ -31,6 +31,14 @@ public final class LaterEntries {
                                 : counters.isVersionAfterLog(path.getVersion()));
     }
 
+    /** Returns whether the request of {@code direction} is known to have been made after that of {@code entry}. */
+    static boolean isEarlier(SurveyedFlow entry, Flow direction, Counters counters) {
+        long revision = getRevision(entry);
+        return revision != 0
+                ? revision < direction.getRevision()
+                : counters.isRevisionAfterLoss(direction.getRevision());
+    }
+
     /** Returns whether the log itself shows that the entry may be for an earlier request, whose form it no longer has. */
     private static boolean mayHaveEarlierRequest(Flow direction) {
         return direction.isDeleteRequested()

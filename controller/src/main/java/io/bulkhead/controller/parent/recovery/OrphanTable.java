@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.recovery;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -180,7 +181,13 @@ public final class OrphanTable {
     @Nullable
     Flow findStoredFlow(Orphan orphan) {
         EntryMatch match = new EntryMatch(orphan);
-        EndpointEntry source = context.topology().getEndpoint(orphan.getSource());
+        return findStoredFlow(match, match::equals);
+    }
+
+    /** Returns a flow that overlaps {@code match}, has a direction that {@code isAccepted}, and is not being deleted. */
+    @Nullable
+    Flow findStoredFlow(EntryMatch match, Predicate<EntryMatch> isAccepted) {
+        EndpointEntry source = context.topology().getEndpoint(match.source());
         FlowSpec spec = PacketMatches.toSpec(match.resolvePackets(source))
                 .setSource(source.getId())
                 .setDestination(getDestination(match))
@@ -191,7 +198,7 @@ public final class OrphanTable {
                                 .get(0),
                         flow -> flow.getDirections().stream()
                                 .map(EntryMatch::new)
-                                .anyMatch(match::equals));
+                                .anyMatch(isAccepted));
     }
 
     /** Returns the ID of the endpoint that the packets are addressed to, or an empty string. */
@@ -211,8 +218,7 @@ public final class OrphanTable {
         List<Long> versions =
                 entry.getPathsList().stream().map(SurveyedPath::getVersion).toList();
         Orphan.Builder orphan = Orphan.newBuilder()
-                .setId(formatMatch(new EntryMatch(request)) + ":"
-                        + Long.toUnsignedString(Collections.max(versions), 36))
+                .setId(formatId(entry))
                 .setSource(request.getSpec().getSource())
                 .setDestinationIp(request.getDestinationIp())
                 .setDestination(getDestination(new EntryMatch(request)))
@@ -249,6 +255,11 @@ public final class OrphanTable {
             // A domain that has adopted the entry from its switch knows only the match.
             return null;
         }
+    }
+
+    static String formatId(SurveyedFlow entry) {
+        long maxVersion = Collections.max(Lists.transform(entry.getPathsList(), SurveyedPath::getVersion));
+        return formatMatch(new EntryMatch(entry.getRequest())) + ":" + Long.toUnsignedString(maxVersion, 36);
     }
 
     private static String formatMatch(EntryMatch match) {

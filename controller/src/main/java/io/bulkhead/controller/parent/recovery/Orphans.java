@@ -112,15 +112,37 @@ public final class Orphans {
         return getSource(context.children().getSource(direction)).keysByMatch.containsKey(new EntryMatch(direction));
     }
 
-    /** Returns whether an orphan with another match takes some of the packets of {@code direction}, which then must not be installed. */
+    /**
+     * Returns whether {@code direction} must not be installed, because an orphan with another match takes some of its packets, or is
+     * a receiver of a later request for its stream, whose meter it would change.
+     */
     public boolean overlapsFlow(Flow direction) {
         Source source = getSource(context.children().getSource(direction));
         if (source.keysByMatch.isEmpty() || direction.isDeleteRequested()) {
             return false;
         }
         EntryMatch match = new EntryMatch(direction);
-        return source.matches.hasOwner(
-                listSelectors(match), other -> source.keysByMatch.containsKey(other) && !match.canCoexist(other));
+        return source.matches.hasOwner(listSelectors(match), other -> {
+            SurveyedFlow entry = source.findOrphan(other);
+            return entry != null
+                    && !match.canCoexist(other)
+                    && (!match.sharesEntry(other) || supersedesFlow(entry, direction));
+        });
+    }
+
+    /** A put names all receivers of its stream. One that it omits would go on receiving, and keep the shared meter at its own rate. */
+    public void discardOmittedReceivers(Child child) {
+        for (SurveyedFlow entry : getEntries(child).values()) {
+            EntryMatch match = new EntryMatch(entry.getRequest());
+            if (match.hasReceiver() && entry.getPathsCount() > 0 && !table.isDiscarded(entry)) {
+                Flow sibling = table.findStoredFlow(match, match::sharesEntry);
+                if (sibling != null
+                        && LaterEntries.isEarlier(entry, sibling, context.counters())
+                        && table.findStoredFlow(match, match::equals) == null) {
+                    discardOrphan(OrphanTable.formatId(entry));
+                }
+            }
+        }
     }
 
     private List<Selector> listSelectors(EntryMatch match) {

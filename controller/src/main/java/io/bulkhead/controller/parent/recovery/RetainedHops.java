@@ -2,10 +2,14 @@ package io.bulkhead.controller.parent.recovery;
 
 import com.google.common.collect.Maps;
 import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.protocol.Hop;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The surveyed hops that may carry paths which a group has lost: those of {@linkplain Route#isFrozen frozen} routes, and unknown
- * ones. No command changes such a hop, its whole rate stays in the ledger, and its label is not issued.
+ * ones. Only a {@link HopReduction} changes such a hop, its whole rate stays in the ledger, and its label is not issued.
  */
 public final class RetainedHops implements RouteTable.Listener {
     public record Key(int domain, int routeLabel, int entryPort) {
@@ -29,6 +33,10 @@ public final class RetainedHops implements RouteTable.Listener {
 
     private final ParentContext context;
     private final Map<Key, Retention> retentions = new LinkedHashMap<>();
+    private final Map<Integer, HopReduction> reductionsByLabel = new HashMap<>();
+
+    /** Those that have lowered a hop since {@link #sendReducedHops}. */
+    private final Set<HopReduction> unsentReductions = new LinkedHashSet<>();
 
     public RetainedHops(ParentContext context) {
         this.context = context;
@@ -51,8 +59,16 @@ public final class RetainedHops implements RouteTable.Listener {
 
     public void retainHop(Key key, Hop actual) {
         Route route = findRoute(key, actual);
-        Retention retention =
-                new Retention(actual, Math.max(0, actual.getRateKbps() - (route == null ? 0 : route.getRateKbps())));
+        long knownKbps = route == null ? 0 : route.getRateKbps();
+        Hop hop = actual;
+        HopReduction reduction = reductionsByLabel.get(key.routeLabel());
+        if (reduction != null && hasHop(reduction.route, key, actual)) {
+            hop = reduction.reduceHop(key, actual, knownKbps);
+            if (hop.getRateKbps() < actual.getRateKbps()) {
+                unsentReductions.add(reduction);
+            }
+        }
+        Retention retention = new Retention(hop, Math.max(0, hop.getRateKbps() - knownKbps));
         retentions.put(key, retention);
         reserveEntryLink(key, retention, 1);
         context.routes().getDeferredRemovalLabels().add(key.routeLabel());
@@ -72,10 +88,41 @@ public final class RetainedHops implements RouteTable.Listener {
         return released;
     }
 
-    /** The released capacity may be that of a lost path. */
+    /** The capacity of a path that no survey has confirmed may be that of a lost path, and stays. */
     @Override
-    public void onFrozenPathReleased(Route route) {
+    public void onFrozenPathReleased(Route route, Path path) {
+        if (path.isInFrozenRate()) {
+            HopReduction reduction = reductionsByLabel.get(route.label);
+            if (reduction == null || !reduction.route.hasSameLegs(route.record)) {
+                reduction = new HopReduction(route);
+                reductionsByLabel.put(route.label, reduction);
+            }
+            reduction.addPath(path);
+        }
         listRetainedKeys(route).forEach(key -> retainHop(key, releaseHop(key)));
+    }
+
+    /** A region needs all its hops of one route together and in order. A child without a session sends a new survey. */
+    public void sendReducedHops() {
+        for (HopReduction reduction : unsentReductions) {
+            for (Key key : listRetainedKeys(reduction.route)) {
+                Session session = context.children().findSession(key.domain());
+                if (session != null) {
+                    session.getOutbox()
+                            .addHops(Objects.requireNonNull(retentions.get(key)).hop());
+                }
+            }
+        }
+        unsentReductions.clear();
+    }
+
+    public void clearReductions() {
+        reductionsByLabel.clear();
+    }
+
+    @Override
+    public void onRouteThawed(Route route) {
+        reductionsByLabel.remove(route.label);
     }
 
     /** The lost paths on it have failed too. */

@@ -28,12 +28,15 @@ public final class Path {
     public final int bandwidthKbps;
 
     /** Its flow was {@code one_plus_one} when it was created. */
-    final boolean isDuplicated;
+    public final boolean isDuplicated;
 
     /** Null if the path stays inside its source domain. */
     public final @Nullable Route route;
 
     public final long createdNs;
+
+    /** The rate of its frozen route's hops includes it. A path that only an old log has may have left them long ago. */
+    boolean isInFrozenRate;
 
     /** The index in its route's paths. */
     int routeIndex;
@@ -71,6 +74,15 @@ public final class Path {
         this.route = route;
         this.state = state;
         this.createdNs = createdNs;
+    }
+
+    public boolean isInFrozenRate() {
+        return isInFrozenRate;
+    }
+
+    /** Records that its source has it. This has an effect only if it is live on a frozen route. */
+    public void markInFrozenRate() {
+        isInFrozenRate |= state == PathState.LIVE && route != null && route.isFrozen;
     }
 
     public PathRecord getRecord() {

@@ -44,6 +44,10 @@ final class Reservations {
     /** {@code path} must not be among its flow's held paths yet. */
     void reservePath(Path path) {
         routes.getRiskLoads().addPath(path, 1);
+        if (path.getState() == PathState.PREPARING) {
+            // It was credited with their reservations, whatever their source's survey has listed.
+            path.direction.livePaths.forEach(Path::markInFrozenRate);
+        }
         Route route = path.route;
         if (route != null) {
             routes.wakeRoute(route);
@@ -76,7 +80,7 @@ final class Reservations {
                 routes.removeRoute(route);
             }
             if (route.isFrozen) {
-                routes.onFrozenPathReleased(route);
+                routes.onFrozenPathReleased(route, path);
             }
         }
     }

@@ -39,7 +39,9 @@ public final class RouteTable {
         default void onRouteFailed(Route route) {}
 
         /** The route may have been removed with it. */
-        default void onFrozenPathReleased(Route route) {}
+        default void onFrozenPathReleased(Route route, Path path) {}
+
+        default void onRouteThawed(Route route) {}
     }
 
     private final List<Listener> listeners = new ArrayList<>();
@@ -221,10 +223,12 @@ public final class RouteTable {
     public void thawRoute(Route route) {
         route.isFrozen = false;
         routesByKey.putIfAbsent(route.key, route);
+        route.paths.forEach(path -> path.isInFrozenRate = false);
+        listeners.forEach(listener -> listener.onRouteThawed(route));
     }
 
-    void onFrozenPathReleased(Route route) {
-        listeners.forEach(listener -> listener.onFrozenPathReleased(route));
+    void onFrozenPathReleased(Route route, Path path) {
+        listeners.forEach(listener -> listener.onFrozenPathReleased(route, path));
     }
 
     public void locateFault(Route route, int fromIndex, int toIndex) {

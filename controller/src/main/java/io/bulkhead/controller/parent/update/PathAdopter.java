@@ -55,7 +55,8 @@ final class PathAdopter {
 
     private static final Refusal OVERLAPPED = Refusal.newBuilder()
             .setReason(RefusalReason.ORPHAN)
-            .setDetail("an orphan with another match takes some of its packets; discard that orphan")
+            .setDetail(
+                    "an orphan with another match takes some of its packets, or shares its stream's meter; put or discard that orphan")
             .build();
 
     private final EngineContext context;
@@ -256,6 +257,7 @@ final class PathAdopter {
             }
         }
         context.paths.setLivePaths(direction, paths, revision);
+        paths.forEach(Path::markInFrozenRate);
         // The child may have a later request, so a delegated flow needs its own again.
         context.paths.withdrawCommit(direction);
         context.paths.raiseEpoch(direction, 1);

@@ -1,0 +1,48 @@
+package io.bulkhead.controller.parent.recovery;
+
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.model.QueueModel;
+import io.bulkhead.protocol.Hop;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The confirmed paths that have left one frozen route under this leader. Its hops must lose their share, or a flow that has moved
+ * to another route over the same links would be reserved, and admitted, twice. The remainder covers the lost paths.
+ */
+final class HopReduction {
+    /** It may have been removed with its last known path. */
+    final Route route;
+
+    /** As they were before this leader lowered them. A later survey may show either rate. */
+    private final Map<RetainedHops.Key, Hop> originalHops = new HashMap<>();
+
+    private long rateKbps;
+    private long burstKbit;
+    private long duplicatedKbps;
+
+    HopReduction(Route route) {
+        this.route = route;
+    }
+
+    void addPath(Path path) {
+        rateKbps += path.bandwidthKbps;
+        burstKbit += QueueModel.getFlowLimit(path.bandwidthKbps).burstKbit();
+        duplicatedKbps += path.isDuplicated ? path.bandwidthKbps : 0;
+    }
+
+    /** Never raises {@code actual}, nor lowers it below {@code knownKbps}, the rate of the known paths that remain. */
+    Hop reduceHop(RetainedHops.Key key, Hop actual, long knownKbps) {
+        Hop original = originalHops.computeIfAbsent(key, unused -> actual);
+        long remainingKbps = Math.max(original.getRateKbps() - rateKbps, Math.max(1, knownKbps));
+        return remainingKbps >= actual.getRateKbps()
+                ? actual
+                : actual.toBuilder()
+                        .setRateKbps(remainingKbps)
+                        .setFlowRateKbps(Math.max(0, original.getFlowRateKbps() - rateKbps))
+                        .setFlowBurstKbit(Math.max(0, original.getFlowBurstKbit() - burstKbit))
+                        .setDuplicatedKbps(Math.max(0, original.getDuplicatedKbps() - duplicatedKbps))
+                        .build();
+    }
+}

@@ -1,0 +1,119 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.Hop;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Conditions;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A flow that leaves a route with an orphan takes its reservation along, and the orphan keeps its own. */
+class FrozenRouteTest {
+    private static final int LARGE_KBPS = 1_800;
+    private static final int SMALL_KBPS = 50;
+
+    /** The latest hop that domain c has been sent, by route label. */
+    private final Map<Integer, Hop> hops = new HashMap<>();
+
+    private ChainFixture chain;
+    private FlowSpec large;
+    private FlowSpec small;
+    private int frozenLabel;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takenOverOrphanIsReservedOnce(boolean hasRegions) {
+        start(hasRegions);
+        getParent().saveBackup();
+        putFlows();
+        restoreParent();
+
+        chain.putFlow(large.toBuilder(), 8_000);
+
+        assertReservedOnce();
+        chain.cluster.getGroup(hasRegions ? "east" : "c").closeConnections();
+        chain.runForMs(4_000);
+        assertReservedOnce();
+        getParent().injectFault(Group.Fault.KILL, SECOND_NS, true);
+        chain.runForMs(8_000);
+        assertReservedOnce();
+        chain.putFlow(small.toBuilder(), 8_000);
+        assertThat(new OrphanClient(chain).listOrphans()).isEmpty();
+        assertThat(sumHopRatesKbps()).isEqualTo(LARGE_KBPS + SMALL_KBPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void modifiedStoredFlowIsReservedOnce(boolean hasRegions) {
+        start(hasRegions);
+        chain.putFlow(large.toBuilder(), 1_000);
+        getParent().saveBackup();
+        putFlows();
+        restoreParent();
+
+        chain.putFlow(large.toBuilder().setMaxLatencyUs(40_000), 8_000);
+
+        assertReservedOnce();
+    }
+
+    /** The logged path was gone before the survey, so the hop's rate does not include it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pathThatOnlyTheBackupHasLowersNoHop(boolean hasRegions) {
+        start(hasRegions);
+        putFlows();
+        getParent().saveBackup();
+        chain.deleteFlow(large, 2_000);
+        chain.putFlow(small.toBuilder().setBandwidthKbps(2 * SMALL_KBPS), 2_000);
+
+        restoreParent();
+
+        assertThat(hops.get(frozenLabel).getRateKbps()).isEqualTo(2 * SMALL_KBPS);
+    }
+
+    private void start(boolean hasRegions) {
+        chain = new ChainFixture(
+                Conditions.FAST,
+                hasRegions ? Map.of("a", "west", "b", "west", "c", "east") : Map.of(),
+                "200 a b",
+                "200/2000 b c");
+        chain.liar.getScript("c").commandFilter = commands -> {
+            commands.getHopsList().forEach(hop -> hops.put(hop.getRouteLabel(), hop));
+            return commands;
+        };
+        large = chain.createFlow("a", "c").setBandwidthKbps(LARGE_KBPS).build();
+        small = chain.createFlow("a", "c").setBandwidthKbps(SMALL_KBPS).build();
+    }
+
+    private void putFlows() {
+        chain.putFlow(large.toBuilder(), 1_000);
+        frozenLabel = chain.getRouteLabel(chain.putFlow(small.toBuilder(), 1_000));
+        chain.repeatTask(5, () -> assertThat(chain.isForwarding(small)).isTrue());
+    }
+
+    private void restoreParent() {
+        getParent().restoreBackup(SECOND_NS);
+        chain.runForMs(12_000);
+    }
+
+    private Group getParent() {
+        return chain.cluster.getGroup(Network.PARENT_GROUP);
+    }
+
+    private long sumHopRatesKbps() {
+        return hops.values().stream().mapToLong(Hop::getRateKbps).sum();
+    }
+
+    private void assertReservedOnce() {
+        assertThat(chain.getRecord(large).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(hops.get(frozenLabel).getRateKbps()).isEqualTo(SMALL_KBPS);
+        assertThat(sumHopRatesKbps()).isEqualTo(LARGE_KBPS + SMALL_KBPS);
+    }
+}
