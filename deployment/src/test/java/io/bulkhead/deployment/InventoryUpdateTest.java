@@ -149,6 +149,21 @@ final class InventoryUpdateTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "10.0.2.1, 10.0.2.2, false",
+        "10.0.2.1, 10.0.20.1, true",
+        "10.0.20.1, 10.0.2.1, false",
+        "10.0.20.1, 10.0.20.2, false"
+    })
+    void gatewayThatLeavesItsLanIsDisruptive(String oldIp, String newIp, boolean isDisruptive) throws IOException {
+        DomainInventory previous = renumber(WITH_LAN.replace("10.0.2.1", oldIp)).north;
+
+        assertThat(InventoryDiff.compare(previous, renumber(WITH_LAN.replace("10.0.2.1", newIp)).north))
+                .extracting(InventoryChange::isDisruptive)
+                .containsExactly(isDisruptive);
+    }
+
+    @ParameterizedTest
     @CsvSource({"/24, /23", "'\"vlan_id\": 5', '\"vlan_id\": 6'"})
     void prefixOrVlanOfLanIsDisruptive(String oldText, String newText) throws IOException {
         Update update = renumber(WITH_LAN.replace(oldText, newText));

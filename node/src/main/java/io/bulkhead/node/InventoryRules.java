@@ -8,6 +8,7 @@ import io.bulkhead.controller.domain.DomainTable;
 import io.bulkhead.controller.domain.DomainUsage;
 import io.bulkhead.controller.parent.ParentCleanup;
 import io.bulkhead.controller.parent.ParentUsage;
+import io.bulkhead.controller.parent.StoredRequests;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.deployment.administration.AdminReply;
 import io.bulkhead.deployment.administration.ApplyInventory;
@@ -40,6 +41,13 @@ enum InventoryRules {
         @Override
         InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
             return ParentUsage.read(ParentInventory.parseFrom(inventory), store);
+        }
+
+        @Override
+        List<String> listRequestErrors(ByteString present, ByteString next, Supplier<StoreContents> store)
+                throws InvalidProtocolBufferException {
+            return StoredRequests.listErrors(
+                    ParentInventory.parseFrom(present), ParentInventory.parseFrom(next), store);
         }
 
         @Override
@@ -166,6 +174,12 @@ enum InventoryRules {
         return List.of();
     }
 
+    /** Returns an error for each stored request that {@code next} would make invalid. */
+    List<String> listRequestErrors(ByteString present, ByteString next, Supplier<StoreContents> store)
+            throws InvalidProtocolBufferException {
+        return List.of();
+    }
+
     /** Returns why {@code apply} is refused, or null. */
     @Nullable
     String findRefusal(ByteString present, ApplyInventory apply, Supplier<StoreContents> store) {
@@ -173,6 +187,11 @@ enum InventoryRules {
             return "its inventory has changed meanwhile";
         }
         try {
+            List<String> errors = listRequestErrors(present, apply.getInventory(), store);
+            if (!errors.isEmpty()) {
+                return "flows would become invalid; change or delete them first: "
+                        + errors.stream().limit(MAX_LISTED_CONFLICTS).collect(Collectors.joining("; "));
+            }
             List<InventoryChange> disruptive = compareInventories(present, apply.getInventory()).stream()
                     .filter(InventoryChange::isDisruptive)
                     .toList();

@@ -246,6 +246,7 @@ class NetworkChangeTest {
         fixture.installFlow(spare);
         Group group = fixture.simulation.cluster().getGroup(groupId);
         group.saveBackup();
+        long spareRevision = fixture.getRecord(spare).getRevision();
         fixture.simulation.getOperator().deleteFlow(spare.getId());
         cutLink(fastLink);
         changeParent(parent -> parent.removeBoundaryLinks(FAST_B_E).removeEndpoints(SPARE_ENDPOINT));
@@ -254,8 +255,15 @@ class NetworkChangeTest {
         changeDomain("e", domain -> domain.removePorts(domain.getPortsCount() - 1));
         long version = fixture.getRecord(FLOW).getPaths(0).getVersion();
 
+        boolean restoresRequest = groupId.equals(PARENT_GROUP);
+        if (restoresRequest) {
+            fixture.simulation.checker().permitRollback(spare.getId(), spareRevision);
+        }
         group.restoreBackup(100 * MILLISECOND_NS);
         fixture.runForMs(8_000);
+
+        assertThat(fixture.getRecord(spare).getState())
+                .isEqualTo(restoresRequest ? FlowState.REFUSED : FlowState.DELETED);
 
         assertAllHealthy();
         assertThat(fixture.deliversPacket(FLOW)).isTrue();

@@ -5,7 +5,9 @@ import io.bulkhead.controller.parent.state.FlowRecords;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.match.EndpointRules;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.InheritedRouteRecord;
 import io.bulkhead.protocol.PathRecord;
@@ -16,17 +18,16 @@ import io.bulkhead.replication.Write;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Fits the store of the top group or a region to another inventory. After a change that {@link ParentUsage} admitted,
- * only broken and pinned paths are affected. A backup that is older than the inventory can lose flows and live paths too.
+ * only broken and pinned paths are affected. A backup that is older than the inventory can lose live paths too, and a flow
+ * whose endpoint has left becomes invalid.
  */
 public final class ParentCleanup {
-    private static final Logger LOG = LoggerFactory.getLogger(ParentCleanup.class);
 
     private final BoundaryTopology topology;
     private final BitSet links = new BitSet();
@@ -73,13 +74,14 @@ public final class ParentCleanup {
             if (flow.getState() == FlowState.DELETED) {
                 return cleanPaths(flow, this::hasLinks).build();
             }
-            if (ParentUsage.isDeleteWithoutPaths(flow)) {
-                return flow.getSuperseded() ? null : FlowRecords.completeDelete(flow);
+            FlowRecord pathless =
+                    cleanPaths(flow, route -> false).clearReverse().build();
+            if (flow.getDeleteRequested()) {
+                return flow.getSuperseded() ? null : FlowRecords.completeDelete(pathless);
             }
-            LOG.warn(
-                    "Dropping flow {}, since one of its endpoints has left the network",
-                    flow.getSpec().getId());
-            return null;
+            InvalidFieldException error = new EndpointRules(topology::findEndpoint)
+                    .findError(flow.getSpec(), List.of(flow.getSpec().getDestination()));
+            return flow.getIsInvalid() ? flow : FlowRecords.markInvalid(pathless, Objects.requireNonNull(error));
         }
         FlowRecord.Builder cleaned = cleanPaths(flow, route -> connectsEndpoints(route, source, destination));
         if (flow.hasReverse()) {

@@ -25,7 +25,7 @@ public final class ParentUsage {
         InventoryUsage usage = new InventoryUsage();
         for (ByteString value : store.getTable(LogBatch.FLOW_TABLE).values()) {
             FlowRecord record = LogBatch.parseValue(FlowRecord.parser(), value);
-            if (record.getState() != FlowState.DELETED && !isDeleteWithoutPaths(record)) {
+            if (record.getState() != FlowState.DELETED && !record.getIsInvalid() && !isDeleteWithoutPaths(record)) {
                 addEndpoint(usage, topology.getEndpoint(record.getSpec().getSource()));
                 EndpointEntry destination =
                         topology.findEndpoint(record.getSpec().getDestination());
@@ -60,7 +60,7 @@ public final class ParentUsage {
     }
 
     /** Such a delete waits for its ingress switch, which may never return. The removal of an endpoint completes it. */
-    static boolean isDeleteWithoutPaths(FlowRecord flow) {
+    private static boolean isDeleteWithoutPaths(FlowRecord flow) {
         return flow.getDeleteRequested() && !hasPaths(flow) && !hasPaths(flow.getReverse());
     }
 

@@ -4,9 +4,11 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.bulkhead.deployment.inventory.InventoryChange.Kind;
 import io.bulkhead.deployment.inventory.InventoryChange.Operation;
+import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.model.match.Prefixes;
 import io.bulkhead.model.network.Addresses;
 import io.bulkhead.model.network.LinkCapacities;
 import io.bulkhead.model.network.Network;
@@ -25,8 +27,9 @@ public final class InventoryDiff {
     private static final Set<String> NON_DISRUPTIVE_FIELDS =
             Set.of("kind", "contract", "site_a", "site_b", "reservable_kbps", "latency_us");
 
-    /** They change only how an endpoint's switch answers ARP and addresses its frames. */
-    private static final Set<String> DEVICE_FIELDS = Set.of("mac", "hosts", "next_hop_mac", "gateway_ip", "port_group");
+    /** They change only how an endpoint's switch answers ARP and addresses its frames. The top group checks its streams against the groups. */
+    private static final Set<String> DEVICE_FIELDS =
+            Set.of("mac", "hosts", "next_hop_mac", "gateway_ip", "port_group", "vlan_group");
 
     private static final String CAPACITY_FIELD = "capacity_kbps";
     private static final String DATAPATH_FIELD = "datapath_id";
@@ -126,8 +129,18 @@ public final class InventoryDiff {
                         && !DEVICE_FIELDS.contains(name);
             }
         }
+        if (hasGatewayInLan(before.fields) && !hasGatewayInLan(after.fields) && !isDisruptive) {
+            details.add("gateway_ip leaves the prefixes");
+            isDisruptive = true;
+        }
         return new InventoryChange(
                 Operation.MODIFY, key.kind, key.id, before.number, String.join(", ", details), isDisruptive);
+    }
+
+    /** A gateway outside the prefixes needs another route on every device. */
+    private static boolean hasGatewayInLan(Message element) {
+        return element instanceof AccessPort endpoint
+                && Prefixes.containsIp(endpoint.getPrefixesList(), endpoint.getGatewayIp());
     }
 
     private static String formatValue(String field, Object value) {

@@ -151,17 +151,25 @@ final class InventorySplitter {
     }
 
     private void addEndpoints() {
-        Function<Endpoint, Map.Entry<String, Integer>> getPort =
-                endpoint -> Map.entry(endpoint.switchId(), endpoint.port());
-        Map<Map.Entry<String, Integer>, List<String>> idsByPort = network.endpoints().stream()
-                .collect(Collectors.groupingBy(getPort, Collectors.mapping(Endpoint::id, Collectors.toList())));
+        Function<Endpoint, String> portGroups =
+                groupEndpoints(endpoint -> List.of(endpoint.switchId(), endpoint.port()));
+        Function<Endpoint, String> vlanGroups = groupEndpoints(endpoint ->
+                List.of(endpoint.switchId(), endpoint.port(), endpoint.lan().vlanId()));
         network.endpoints()
-                .forEach(endpoint ->
-                        addEndpoint(endpoint, Objects.requireNonNull(idsByPort.get(getPort.apply(endpoint)))));
+                .forEach(endpoint -> addEndpoint(endpoint, portGroups.apply(endpoint), vlanGroups.apply(endpoint)));
     }
 
-    /** {@code idsOnPort} includes the endpoint's own. */
-    private void addEndpoint(Endpoint endpoint, List<String> idsOnPort) {
+    /** Maps an endpoint to the least ID of those with its key, or to an empty string if no other has that. */
+    private Function<Endpoint, String> groupEndpoints(Function<Endpoint, List<?>> getKey) {
+        Map<List<?>, List<String>> idsByKey = network.endpoints().stream()
+                .collect(Collectors.groupingBy(getKey, Collectors.mapping(Endpoint::id, Collectors.toList())));
+        return endpoint -> {
+            List<String> ids = Objects.requireNonNull(idsByKey.get(getKey.apply(endpoint)));
+            return ids.size() == 1 ? "" : Collections.min(ids);
+        };
+    }
+
+    private void addEndpoint(Endpoint endpoint, String portGroup, String vlanGroup) {
         Lan lan = endpoint.lan();
         int number = parent.getEndpointsCount();
         parent.addEndpoints(EndpointEntry.newBuilder()
@@ -170,7 +178,8 @@ final class InventorySplitter {
                 .setDomain(getDomainNumber(endpoint.switchId()))
                 .setIp(endpoint.ip())
                 .addAllPrefixes(lan.vlanId() == 0 ? lan.prefixes() : endpoint.listPrefixes())
-                .setPortGroup(idsOnPort.size() == 1 ? "" : Collections.min(idsOnPort)));
+                .setPortGroup(portGroup)
+                .setVlanGroup(vlanGroup));
         getDomain(endpoint.switchId())
                 .addEndpoints(AccessPort.newBuilder()
                         .setNumber(number)

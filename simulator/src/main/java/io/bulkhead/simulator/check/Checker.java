@@ -250,6 +250,11 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         monitors.values().forEach(monitor -> monitor.isBystander = false);
     }
 
+    /** Lets one flow show {@code revision} again, which a backup of the top group has. */
+    public void permitRollback(String flowId, long revision) {
+        Objects.requireNonNull(histories.get(flowId)).permitRollback(revision);
+    }
+
     /** Returns the active path that the tables give a match that was requested. */
     public @Nullable Walk findActivePath(FlowSpec spec) {
         return getMonitor(spec).active;

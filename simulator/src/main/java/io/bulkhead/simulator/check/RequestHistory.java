@@ -61,6 +61,10 @@ final class RequestHistory {
         return regularVersions.contains(version);
     }
 
+    void permitRollback(long revision) {
+        publishedRevision = revision;
+    }
+
     void addRecord(FlowRecord record) {
         if (record.getRevision() < publishedRevision) {
             throw new Violation(

@@ -17,8 +17,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.InvalidFieldException;
-import io.bulkhead.model.Receivers;
-import io.bulkhead.model.match.MatchRules;
+import io.bulkhead.model.match.EndpointRules;
 import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.protocol.DiscardOrphans;
 import io.bulkhead.protocol.FlowChange;
@@ -154,10 +153,12 @@ public final class RequestHandler {
         if (!meetsPrecondition(change, revision)) {
             return buildMismatch(change, revision);
         }
-        // A new revision replaces the orphan that has superseded the stored one.
+        // A new revision replaces an invalid flow, or the orphan that has superseded the stored one.
         if (stored != null
                 && spec.equals(stored)
-                && (isDryRun || flows.listByRequestId(spec.getId()).stream().noneMatch(StateRecovery::isSuperseded))) {
+                && flows.listByRequestId(spec.getId()).stream()
+                        .noneMatch(flow -> (flow.isInvalid() && !flow.isDeleteRequested())
+                                || (!isDryRun && StateRecovery.isSuperseded(flow)))) {
             return buildAcceptance(isDryRun ? 0 : revision);
         }
         Outcome rejection = admitPut(spec, stored, overlay, quota);
@@ -230,17 +231,7 @@ public final class RequestHandler {
 
     private void checkNames(FlowSpec spec) {
         FieldErrors errors = new FieldErrors();
-        if (topology.findEndpoint(spec.getSource()) == null) {
-            errors.addError("source", spec.getSource(), "is not a known endpoint");
-        }
-        for (String destination : Receivers.listDestinations(spec)) {
-            if (topology.findEndpoint(destination) == null) {
-                errors.addError(Receivers.getFieldName(spec), destination, "is not a known endpoint");
-            } else if (errors.isEmpty()) {
-                MatchRules.checkEndpoints(
-                        spec, topology.getEndpoint(spec.getSource()), topology.getEndpoint(destination), errors);
-            }
-        }
+        new EndpointRules(topology::findEndpoint).checkRequest(spec, errors);
         for (String domain : spec.getExcludeDomainsList()) {
             if (topology.findOwner(domain) == BoundaryTopology.NO_DOMAIN
                     && !topology.getInventory().getRemovedDomainsList().contains(domain)) {

@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.api;
 import io.bulkhead.controller.parent.state.DiversityGroup;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowOverlay;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
@@ -40,7 +41,9 @@ record StoredFlows(BoundaryTopology topology, FlowTable flows) implements FlowOv
 
     @Override
     public String getPortGroup(String endpoint) {
-        return MatchRules.getPortGroup(topology.getEndpoint(endpoint));
+        // That of an invalid flow may have left the inventory.
+        EndpointEntry entry = topology.findEndpoint(endpoint);
+        return entry == null ? endpoint : MatchRules.getPortGroup(entry);
     }
 
     @Override

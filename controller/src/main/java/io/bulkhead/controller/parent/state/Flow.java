@@ -41,6 +41,7 @@ public final class Flow {
     long revision;
     boolean isDeleteRequested;
     boolean isSuperseded;
+    boolean isInvalid;
 
     @Nullable
     Flow reverse;
@@ -285,9 +286,22 @@ public final class Flow {
                 && (inherited == null || inherited.isDelegated);
     }
 
+    /**
+     * Returns whether the request does not fit the inventory, and is only stored. The flow is refused until a put replaces it. It has
+     * no match, no ingress and no reverse direction, and no child knows its key.
+     */
+    public boolean isInvalid() {
+        return isInvalid;
+    }
+
+    void markInvalid() {
+        isInvalid = true;
+        ingressState = IngressState.REMOVED;
+    }
+
     /** Returns whether this group may search for the flow's paths now. */
     public boolean isRoutedHere() {
-        return inherited == null || inherited.permitsRouting();
+        return inherited == null ? !isInvalid : inherited.permitsRouting();
     }
 
     /** Returns whether clients see the flow's record. */

@@ -6,6 +6,9 @@ import io.bulkhead.controller.ForkedLists;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Measurement;
 import io.bulkhead.replication.StoreContents;
@@ -43,6 +46,7 @@ public final class FlowRecords {
                 .setCause(flow.cause)
                 .setDeleteRequested(flow.isDeleteRequested)
                 .setSuperseded(flow.isSuperseded)
+                .setIsInvalid(flow.isInvalid)
                 .setGroupRevision(flow.groupRevision);
         if (flow.reverse != null) {
             record.setReverse(toDirectionRecord(flow.reverse));
@@ -155,6 +159,27 @@ public final class FlowRecords {
                 .build();
     }
 
+    public static Refusal createInvalidRefusal(InvalidFieldException error) {
+        return Refusal.newBuilder()
+                .setReason(RefusalReason.INVALID_REQUEST)
+                .setDetail(error.getMessage() + "; correct that and put the flow again, or delete it")
+                .build();
+    }
+
+    /** Returns {@code record}, which has no paths, as invalid. It has no time, so the controller that restores it publishes it. */
+    public static FlowRecord markInvalid(FlowRecord record, InvalidFieldException error) {
+        return record.toBuilder()
+                .setIsInvalid(true)
+                .setState(FlowState.REFUSED)
+                .setRefusal(createInvalidRefusal(error))
+                .clearEpoch()
+                .clearPathsRevision()
+                .clearHealth()
+                .clearMeasurement()
+                .clearChangedAtMs()
+                .build();
+    }
+
     static Flow restoreFlow(FlowRecord record, BoundaryTopology topology, PathEditor paths, long nowNs) {
         FlowSpec spec = record.getSpec();
         Flow flow = record.hasInheritance()
@@ -175,6 +200,9 @@ public final class FlowRecords {
         flow.isDeleteRequested = record.getDeleteRequested();
         flow.isSuperseded = record.getSuperseded();
         flow.groupRevision = record.getGroupRevision();
+        if (record.getIsInvalid()) {
+            flow.markInvalid();
+        }
         paths.restorePaths(flow, record, nowNs);
         if (!flow.livePaths.isEmpty() && flow.livePaths.get(0).isPlacedByChild()) {
             flow.livePaths.get(0).childMeasurement = record.getMeasurement();
@@ -191,10 +219,12 @@ public final class FlowRecords {
         return flow;
     }
 
-    /** The endpoints of a deleted flow are never used, and may have left the inventory. */
+    /** The endpoints of a deleted or invalid flow are never used, and may have left the inventory. */
     private static EndpointEntry getEndpoint(BoundaryTopology topology, FlowRecord record, String id) {
-        return record.getState() == FlowState.DELETED && topology.findEndpoint(id) == null
-                ? EndpointEntry.getDefaultInstance()
+        return (record.getState() == FlowState.DELETED || record.getIsInvalid()) && topology.findEndpoint(id) == null
+                ? EndpointEntry.newBuilder()
+                        .setDomain(topology.getInventory().getDomains(0).getNumber())
+                        .build()
                 : topology.getEndpoint(id);
     }
 }

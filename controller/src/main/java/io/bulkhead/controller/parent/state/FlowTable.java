@@ -144,7 +144,7 @@ public final class FlowTable {
         } else if (flow.isSuperseded) {
             supersededIds.add(flow.getSpec().getId());
         }
-        for (Flow direction : flow.getDirections()) {
+        for (Flow direction : flow.isInvalid ? List.<Flow>of() : flow.getDirections()) {
             flowsByKey.put(direction.key, direction);
             if (flow.state != FlowState.DELETED) {
                 getDirections(direction.source.getDomain()).add(direction);

@@ -56,6 +56,16 @@ public final class RequestEditor {
         return flow;
     }
 
+    /** Adds an {@linkplain Flow#isInvalid invalid} flow with the request of {@code superseded}. */
+    public Flow addInvalidFlow(Flow superseded) {
+        Flow flow = new Flow(counters.issueKey(), superseded.getSpec(), superseded.source, superseded.destination);
+        flow.markInvalid();
+        flow.annotation = superseded.annotation;
+        flows.addFlow(flow);
+        setRequest(flow, superseded.getSpec(), superseded.revision);
+        return flow;
+    }
+
     public Flow addInheritedFlow(long key, FlowSpec spec, Inheritance inheritance) {
         Flow flow = InheritedFlow.createFlow(topology, key, spec, inheritance);
         flows.addFlow(flow);

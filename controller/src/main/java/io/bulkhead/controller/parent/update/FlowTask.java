@@ -76,6 +76,9 @@ final class FlowTask implements Flow.Attachment {
     /** Of a direction: see {@link PathValidator#checkPaths}. */
     boolean needsPathCheck;
 
+    /** See {@link RequestValidator#checkRequest}. */
+    boolean needsRequestCheck;
+
     /** A direction rejected its commit. The pause starts when both have answered, since an answer cancels it. */
     boolean needsPause;
 

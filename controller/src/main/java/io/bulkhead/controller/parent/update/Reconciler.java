@@ -35,6 +35,7 @@ final class Reconciler {
     private final Retirer retirer;
     private final RefusalPolicy refusals;
     private final HealthTracker health;
+    private final RequestValidator requestValidator;
     private final UnknownPaths unknownPaths;
     private final GroupMembers members;
     private final DelayQueue<Wait> waits;
@@ -49,7 +50,9 @@ final class Reconciler {
             Committer committer,
             Retirer retirer,
             RefusalPolicy refusals,
-            HealthTracker health) {
+            HealthTracker health,
+            RequestValidator requestValidator) {
+        this.requestValidator = requestValidator;
         this.context = context;
         this.updates = updates;
         this.demands = demands;
@@ -74,6 +77,9 @@ final class Reconciler {
 
     private void reconcileFlow(Flow flow, long nowNs) {
         FlowTask task = FlowTask.of(flow);
+        if (task.needsRequestCheck) {
+            requestValidator.checkRequest(flow);
+        }
         health.refreshHealth(flow);
         if (task.update != null && task.update.generation != task.generation) {
             updates.abandonUpdate(task.update, nowNs);
@@ -120,7 +126,7 @@ final class Reconciler {
         if (flow.isPreemptible() && context.preemptionListener != null) {
             context.preemptionListener.onPreemptibleFlow(flow);
         }
-        if (task.isYielding) {
+        if (task.isYielding || flow.isInvalid()) {
             return Need.NONE;
         }
         if (FlowTask.findUnsurveyedChild(flow) != null) {

@@ -10,6 +10,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.MeterLimit;
 import io.bulkhead.model.Receivers;
+import io.bulkhead.model.Refusal;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.Inheritance;
 import io.bulkhead.protocol.PathRecord;
@@ -44,7 +45,10 @@ public final class Requests {
         }
         for (FlowSpec spec : specs) {
             Flow flow = context.parent.flows().findById(spec.getId());
-            if (flow == null || flow.isDeleteRequested() || !FlowOverlay.hasSameMatches(flow.getSpec(), spec)) {
+            if (flow == null
+                    || flow.isDeleteRequested()
+                    || flow.isInvalid()
+                    || !FlowOverlay.hasSameMatches(flow.getSpec(), spec)) {
                 flow = createFlow(spec, revision);
             } else if (!changesOnlyDescription(flow, spec, description)) {
                 modifyFlow(flow, spec, revision);
@@ -77,14 +81,26 @@ public final class Requests {
     private Flow createFlow(FlowSpec spec, long revision) {
         Flow predecessor = context.parent.flows().findById(spec.getId());
         if (predecessor != null) {
-            context.log.keepHistoryEntry(predecessor);
-            requestDelete(predecessor);
-            context.requests.supersedeFlow(predecessor);
+            supersedeFlow(predecessor);
         }
         Flow flow = context.requests.addFlow(spec);
         modifyFlow(flow, spec, revision);
         flow.getDirections().forEach(context.creationListener);
         return flow;
+    }
+
+    private void supersedeFlow(Flow flow) {
+        context.log.keepHistoryEntry(flow);
+        requestDelete(flow);
+        context.requests.supersedeFlow(flow);
+    }
+
+    /** Removes {@code flow} from its ingress, and keeps its request in an {@linkplain Flow#isInvalid invalid} flow. */
+    void invalidateRequest(Flow flow, Refusal refusal) {
+        supersedeFlow(flow);
+        Flow invalid = context.requests.addInvalidFlow(flow);
+        context.log.publishState(invalid, FlowState.REFUSED, refusal);
+        context.schedule.scheduleFlow(invalid);
     }
 
     /** {@code spec} must have the flow's match. */

@@ -69,7 +69,9 @@ final class Retirer {
     /** A flow is deleted once no switch forwards it, nor an earlier flow with its ID. */
     void completeDelete(Flow flow) {
         FlowTable flows = context.parent.flows();
-        if (flow.getDirections().stream().allMatch(Flow::isRemoved) && !flows.hasPredecessor(flow)) {
+        if (flow.isDeleteRequested()
+                && flow.getDirections().stream().allMatch(Flow::isRemoved)
+                && !flows.hasPredecessor(flow)) {
             context.requests.completeDelete(flow);
             Flow successor =
                     flow.isVisible() ? null : flows.findById(flow.getSpec().getId());
