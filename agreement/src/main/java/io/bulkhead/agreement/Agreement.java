@@ -158,9 +158,7 @@ public final class Agreement {
     /** Ends this replica's part in the group, and starts a last write that lets its next process recover from two peers. */
     public void shutDown() {
         isShuttingDown = true;
-        if (recovery.isComplete()) {
-            store.setShutdown(recovery.createShutdown(incarnation));
-        }
+        recovery.createShutdown(incarnation).ifPresent(store::setShutdown);
     }
 
     /** Returns whether {@link #shutDown} has finished. */

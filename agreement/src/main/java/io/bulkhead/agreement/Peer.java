@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.bulkhead.agreement.wire.Status;
 import io.bulkhead.agreement.wire.Timing;
 import io.bulkhead.replication.TokenBucket;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** What this replica knows of another. All of it is that replica's own claim, except for the times of arrival. */
 final class Peer {
@@ -28,7 +30,7 @@ final class Peer {
 
     private boolean isConnected;
     private long incarnation;
-    private long priorIncarnation;
+    private List<Long> priorIncarnations = List.of();
     private boolean hasOtherVersion;
 
     Peer(int index) {
@@ -76,7 +78,10 @@ final class Peer {
         }
         received = next;
         if (next.getIncarnation() != incarnation) {
-            priorIncarnation = incarnation;
+            priorIncarnations = Stream.concat(Stream.of(incarnation), priorIncarnations.stream())
+                    .filter(prior -> prior != 0)
+                    .limit(Recovery.MAX_UNRECOVERED_COUNT + 1)
+                    .toList();
             incarnation = next.getIncarnation();
         }
         hasOtherVersion = false;
@@ -123,7 +128,7 @@ final class Peer {
                 .setSentNs(nowNs)
                 .setGroupTimeNs(clock.getTimeNs())
                 .setWallTimeMs(clock.getWallTimeMs())
-                .setPriorIncarnation(priorIncarnation)
+                .addAllPriorIncarnations(priorIncarnations)
                 .setEchoedIncarnation(received.getIncarnation())
                 .setEchoedSentNs(received.getTiming().getSentNs())
                 .setHeldNs(nowNs - receivedNs)

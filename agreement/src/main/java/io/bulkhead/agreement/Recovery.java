@@ -5,9 +5,11 @@ import io.bulkhead.agreement.wire.Shutdown;
 import io.bulkhead.agreement.wire.Statement;
 import io.bulkhead.agreement.wire.Status;
 import io.bulkhead.replication.RecoveryMarkers.Permission;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -19,12 +21,16 @@ import org.slf4j.LoggerFactory;
  * other honest replica had on disk too; any peer may lie, so it catches up with the first answers of all three.
  *
  * <p>A process that is stopped in order names two peers in its last write. Every recovery from that write needs their
- * answers, and one of them is honest. So if neither has heard from a later process, the disk is current.
+ * answers, and one of them is honest. So if neither has heard from a later process, the disk is current. A process
+ * that is stopped before it has recovered has promised nothing, so it adds itself to that record as an exception.
  *
  * <p>A forced recovery does without one peer that is absent, but never without one that answers.
  */
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+    /** How many interrupted starts in a row leave an orderly stop valid. */
+    static final int MAX_UNRECOVERED_COUNT = 32;
 
     private final Replica replica;
     private final boolean isDamaged;
@@ -63,20 +69,23 @@ final class Recovery {
     }
 
     /** Names the two peers that were heard from last, since they are the most likely to answer the next process. */
-    Shutdown createShutdown(long ownIncarnation) {
+    Optional<Shutdown> createShutdown(long ownIncarnation) {
         Peers peers = replica.peers();
-        Shutdown.Builder record = Shutdown.newBuilder();
-        for (int index = 0; index < Quorums.REPLICA_COUNT; index++) {
-            record.addIncarnations(
-                    index == peers.getSelf()
-                            ? ownIncarnation
-                            : peers.getPeer(index).getIncarnation());
+        Shutdown.Builder record = shutdown.toBuilder();
+        if (isComplete) {
+            record.clear().addAllIncarnations(Collections.nCopies(Quorums.REPLICA_COUNT, ownIncarnation));
+            peers.getAll().stream()
+                    .sorted(Comparator.comparingLong(Peer::getReceivedNs).reversed())
+                    .limit(Quorums.WEAK_QUORUM)
+                    .forEach(peer -> record.addVouchers(peer.getIndex()));
+        } else if (shutdown.getVouchersCount() > 0
+                && shutdown.getUnrecoveredIncarnationsCount() < MAX_UNRECOVERED_COUNT) {
+            record.addUnrecoveredIncarnations(ownIncarnation);
+        } else {
+            return Optional.empty();
         }
-        peers.getAll().stream()
-                .sorted(Comparator.comparingLong(Peer::getReceivedNs).reversed())
-                .limit(Quorums.WEAK_QUORUM)
-                .forEach(peer -> record.addVouchers(peer.getIndex()));
-        return record.build();
+        peers.getAll().forEach(peer -> record.setIncarnations(peer.getIndex(), peer.getIncarnation()));
+        return Optional.of(record.build());
     }
 
     void setPermission(Permission newPermission) {
@@ -178,10 +187,13 @@ final class Recovery {
         return shutdown.getVouchersCount() == Quorums.WEAK_QUORUM
                 && shutdown.getVouchersList().stream()
                         .map(answers::get)
-                        .allMatch(answer -> answer != null
-                                && hasReached(answer)
-                                && answer.getTiming().getPriorIncarnation()
-                                        == shutdown.getIncarnations(
-                                                replica.peers().getSelf()));
+                        .allMatch(answer -> answer != null && hasReached(answer) && knowsNoLaterProcess(answer));
+    }
+
+    private boolean knowsNoLaterProcess(Status answer) {
+        return answer.getTiming().getPriorIncarnationsList().stream()
+                .dropWhile(shutdown.getUnrecoveredIncarnationsList()::contains)
+                .findFirst()
+                .equals(Optional.of(shutdown.getIncarnations(replica.peers().getSelf())));
     }
 }

@@ -114,10 +114,9 @@ public final class ControllerProcess extends ReplicaProcess {
     public static void run(Path path, DomainFactory domainFactory, RegionFactory regionFactory) throws IOException {
         ProcessDirectory directory = new ProcessDirectory(path);
         ControllerConfig config = directory.readConfig(ControllerConfig.class);
-        (config.isParent()
-                        ? new ParentProcess(directory, ParentDecorator.NONE)
-                        : new ControllerProcess(directory, domainFactory, regionFactory))
-                .run();
+        run(() -> config.isParent()
+                ? new ParentProcess(directory, ParentDecorator.NONE)
+                : new ControllerProcess(directory, domainFactory, regionFactory));
     }
 
     private static void warmUpDomain(DomainInventory inventory, Executor workers) {

@@ -60,6 +60,17 @@ record PeerState(
         return new PeerState(term, lastEntry, leaderId, requiredEntry, damaged, state);
     }
 
+    /** Returns this state with a term and a last entry of at least those of {@code other}. */
+    PeerState raiseTo(PeerState other) {
+        return new PeerState(
+                Math.max(term, other.term),
+                lastEntry.compareTo(other.lastEntry) >= 0 ? lastEntry : other.lastEntry,
+                leaderId,
+                requiredEntry,
+                damaged,
+                callerAtStop);
+    }
+
     boolean wouldVoteFor(TermIndex candidateLastEntry) {
         return candidateLastEntry.compareTo(requiredEntry) >= 0;
     }

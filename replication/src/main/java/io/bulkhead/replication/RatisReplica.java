@@ -221,7 +221,7 @@ final class RatisReplica implements Replica {
         disconnect();
         monitor.close();
         watchdog.close();
-        if (wasRunning && gate.isOpen() && !clients.isEmpty()) {
+        if (wasRunning && !clients.isEmpty()) {
             recordStop();
         }
         threads.shutdown();
@@ -245,6 +245,7 @@ final class RatisReplica implements Replica {
         try {
             StopRecords.sendRecord(
                     monitor.getOwnState(),
+                    gate.isOpen(),
                     config.peers().stream().map(this::createClient).toList(),
                     threads,
                     STOP_TIMEOUT_FACTOR * failureDetector.getTimeoutNs());

@@ -1,5 +1,6 @@
 package io.bulkhead.replication;
 
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * in memory, which bounds all that the replica can have forgotten.
  *
  * <p>A record is valid only until the replica takes part in Raft again. So exactly one peer gets it, and shows it only to
- * the first later incarnation that calls. Every recovery that is not forced calls that peer.
+ * the first later incarnation that calls. Every recovery that is not forced calls that peer. An incarnation that stops
+ * before it has recovered gives the record back to that peer, together with its own state.
  */
 final class StopRecords {
     private static final Logger LOGGER = LoggerFactory.getLogger(StopRecords.class);
@@ -36,26 +38,41 @@ final class StopRecords {
         }
     }
 
+    private record Delivery(PeerClient holder, PeerState state) {}
+
     private final Map<String, StopRecord> recordsByPeerId = new HashMap<>();
     private final Map<String, Long> incarnationsByPeerId = new HashMap<>();
 
-    /** Gives {@code state}, which can no longer change, to the first peer that answers. Closes {@code clients}. */
-    static void sendRecord(PeerState state, List<PeerClient> clients, ExecutorService executor, long timeoutNs)
+    /**
+     * Gives {@code state}, which can no longer change, to the first peer that answers. Closes {@code clients}.
+     *
+     * @param isRecovered if false, only the peer that has the record of the previous stop qualifies
+     */
+    static void sendRecord(
+            PeerState state, boolean isRecovered, List<PeerClient> clients, ExecutorService executor, long timeoutNs)
             throws InterruptedException {
-        List<Callable<PeerClient>> calls = clients.stream()
-                .<Callable<PeerClient>>map(client -> () -> {
-                    client.getState();
-                    return client;
+        List<Callable<Delivery>> calls = clients.stream()
+                .<Callable<Delivery>>map(client -> () -> {
+                    PeerState previous = client.getState().callerAtStop();
+                    if (isRecovered) {
+                        return new Delivery(client, state);
+                    } else if (previous == null) {
+                        throw new IOException(client.getPeerId() + " has no record of the previous stop");
+                    }
+                    return new Delivery(client, state.raiseTo(previous));
                 })
                 .toList();
         try {
-            PeerClient holder = executor.invokeAny(calls, timeoutNs, TimeUnit.NANOSECONDS);
+            Delivery delivery = executor.invokeAny(calls, timeoutNs, TimeUnit.NANOSECONDS);
             executor.submit(() -> {
-                        holder.recordStop(state);
-                        return holder;
+                        delivery.holder().recordStop(delivery.state());
+                        return delivery;
                     })
                     .get(timeoutNs, TimeUnit.NANOSECONDS);
-            LOGGER.info("{} has recorded the stop at {}", holder.getPeerId(), state.lastEntry());
+            LOGGER.info(
+                    "{} has recorded the stop at {}",
+                    delivery.holder().getPeerId(),
+                    delivery.state().lastEntry());
         } catch (ExecutionException | TimeoutException e) {
             LOGGER.info("No peer has recorded this stop, so the next start needs all replicas: {}", e.toString());
         } finally {

@@ -46,6 +46,23 @@ class OrderlyRestartTest extends GroupFixture {
         group.assertHoldsAllValues(replica);
     }
 
+    /** An empty disk keeps the second process from recovering until the survivor has been elected and has copied its log. */
+    @Test
+    void orderlyStopDuringARecoveryNeedsNoOperator() throws Exception {
+        group.awaitCaughtUp(group.get(0));
+        group.awaitCaughtUp(group.get(1));
+        TestReplica replica = group.get(0);
+        replica.stop();
+        replica.eraseDisk();
+        replica.start();
+        waitUntil(() -> replica.getStatus().term() > 0);
+
+        replica.stop();
+        replica.start();
+
+        group.assertHoldsAllValues(replica);
+    }
+
     @Test
     void recordOfAStopServesOnlyTheNextStart() throws Exception {
         TestReplica replica = group.get(0);

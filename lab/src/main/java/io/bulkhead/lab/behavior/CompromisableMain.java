@@ -47,7 +47,7 @@ public final class CompromisableMain {
         // The credentials are in use until the process exits.
         InputSigner signer = new CertificateSigner(process.loadCredentials());
         if (process.readConfig(ControllerConfig.class).isParent()) {
-            new ParentProcess(process, new LyingReplica(lie::get, signer)).run();
+            ParentProcess.run(() -> new ParentProcess(process, new LyingReplica(lie::get, signer)));
             return;
         }
         ControllerProcess.run(

@@ -200,6 +200,41 @@ class RestartTest {
         group.retryInputs(3_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 5, 10, 20, 50})
+    void orderlyStopsDuringAStartNeedNoOperatorWhileAReplicaIsLost(int delayMs) {
+        group.getProcess(3).getHost().kill();
+        group.runWithLoad(SECOND_NS);
+        group.replicas.shutDownReplica(0);
+
+        for (int count = 0; count < 3; count++) {
+            group.replicas.restartReplica(0, DiskFault.KEPT);
+            group.scheduler.runFor(delayMs * SECOND_NS / 1_000);
+            group.replicas.shutDownReplica(0);
+        }
+        group.replicas.restartReplica(0, DiskFault.KEPT);
+
+        group.retryInputs(3_000);
+    }
+
+    @Test
+    void orderlyStopOfAnUnrecoveredProcessDoesNotVouchForItsOldDisk() {
+        group.getProcess(3).getHost().kill();
+        group.runWithLoad(SECOND_NS);
+        group.replicas.shutDownReplica(0);
+        group.replicas.copyDisks();
+        group.replicas.restartReplica(0, DiskFault.KEPT);
+        group.retryInputs(3_000);
+        group.replicas.restartReplica(0, DiskFault.OLD);
+        group.scheduler.runFor(SECOND_NS);
+
+        group.replicas.shutDownReplica(0);
+        group.replicas.restartReplica(0, DiskFault.KEPT);
+        group.scheduler.runFor(5 * SECOND_NS);
+
+        assertThat(group.getProcess(0).getStatus().role()).isEqualTo(Role.RECOVERING);
+    }
+
     @Test
     void oldDiskOfAnOrderlyStopIsNotVouchedFor() {
         group.getProcess(3).getHost().kill();
