@@ -23,12 +23,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
+import org.projectfloodlight.openflow.protocol.OFFactories;
 import org.projectfloodlight.openflow.protocol.OFFlowDeleteStrict;
 import org.projectfloodlight.openflow.protocol.OFFlowStatsReply;
 import org.projectfloodlight.openflow.protocol.OFMessage;
@@ -36,6 +38,7 @@ import org.projectfloodlight.openflow.protocol.OFMeterMod;
 import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
 import org.projectfloodlight.openflow.protocol.OFPortDescStatsReply;
 import org.projectfloodlight.openflow.protocol.OFType;
+import org.projectfloodlight.openflow.protocol.OFVersion;
 
 /** Checks fencing, resynchronization and the reaction to faulty switches. */
 class SynchronizationTest {
@@ -211,6 +214,52 @@ class SynchronizationTest {
 
         assertThat(replica.unavailableReasons).isEmpty();
         assertThat(domain.sendFlowPacket()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostBarrierReplyBlocksNoFlush(boolean hasLaterBarrier) {
+        DataPlane dataPlane = startWithPathVia(replica, 1, 1);
+        List<String> completedFlushes = new ArrayList<>();
+        replica.connections.get(FIRST).replyFilter = createReplyDropper(OFType.BARRIER_REPLY);
+        dataPlane.removeIngress(MATCH);
+        dataPlane.flush(() -> completedFlushes.add("removal"));
+        domain.runEvents();
+        replica.connections.get(FIRST).replyFilter = UnaryOperator.identity();
+
+        if (hasLaterBarrier) {
+            dataPlane.putIngress(MATCH, STANDARD, RATE_KBPS, new IngressEntry(2, createLegStart(1)), null);
+            dataPlane.flush(() -> {});
+            domain.runEvents();
+            assertThat(completedFlushes).containsExactly("removal");
+        } else {
+            dataPlane.readPortCounters(FIRST, counters -> {});
+        }
+        replica.advanceTime(5_000);
+
+        assertThat(completedFlushes).containsExactly("removal");
+        assertThat(replica.unavailableReasons).isEmpty();
+        assertThat(domain.sendFlowPacket()).hasSize(hasLaterBarrier ? 1 : 0);
+    }
+
+    @Test
+    void lostReplyToATableReadIsRequestedAgain() {
+        replica.connections.get(FIRST).replyFilter = message -> message instanceof OFFlowStatsReply
+                ? createReplyDropper(OFType.STATS_REPLY).apply(message)
+                : message;
+        replica.startTerm(1);
+        replica.connections.get(FIRST).replyFilter = UnaryOperator.identity();
+
+        replica.advanceTime(5_000);
+
+        assertThat(replica.readySwitches).contains(FIRST);
+    }
+
+    /** Replaces each reply of {@code type} by a message that the driver ignores. */
+    private static UnaryOperator<OFMessage> createReplyDropper(OFType type) {
+        return message -> message.getType() == type
+                ? OFFactories.getFactory(OFVersion.OF_13).buildHello().build()
+                : message;
     }
 
     @Test

@@ -8,6 +8,8 @@ import io.bulkhead.openflow.wire.Wire;
 import io.bulkhead.protocol.ControlLink;
 import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -56,6 +58,10 @@ public final class SwitchSession implements ControlLink {
     private final SwitchChannel channel;
     private final SwitchFeatures features = new SwitchFeatures(TableCapacity.TABLE_COUNT);
     private final Long2ObjectMap<Consumer<byte[]>> queriesByXid = new Long2ObjectArrayMap<>();
+
+    /** The requests that the handler waits for, oldest first. A reply to a later request does not end their timeout. */
+    private final LongSortedSet openXids = new LongLinkedOpenHashSet();
+
     private List<byte[]> outbox = new ArrayList<>();
     private @Nullable SwitchEntry switchEntry;
     private @Nullable SessionHandler handler;
@@ -165,6 +171,7 @@ public final class SwitchSession implements ControlLink {
     void setHandler(SessionHandler handler) {
         this.handler = handler;
         isSilent = false;
+        openXids.clear();
         progressTick = driver.getTick();
     }
 
@@ -189,7 +196,13 @@ public final class SwitchSession implements ControlLink {
 
     /** Queues a copy of a message that the switch must answer, and returns its xid. */
     long sendRequest(byte[] template) {
-        if (awaitedXid == NO_XID) {
+        long xid = sendNumbered(template);
+        openXids.add(xid);
+        return xid;
+    }
+
+    private long sendNumbered(byte[] template) {
+        if (!isWaiting()) {
             progressTick = driver.getTick();
         }
         changeCountSinceRequest = 0;
@@ -205,7 +218,7 @@ public final class SwitchSession implements ControlLink {
     boolean sendQuery(byte[] template, Consumer<byte[]> onReply) {
         boolean hasRoom = queriesByXid.size() < MAX_QUERY_COUNT;
         if (hasRoom) {
-            queriesByXid.put(sendRequest(template), onReply);
+            queriesByXid.put(sendNumbered(template), onReply);
         }
         return hasRoom;
     }
@@ -226,8 +239,12 @@ public final class SwitchSession implements ControlLink {
         }
     }
 
+    private boolean isWaiting() {
+        return awaitedXid != NO_XID || !openXids.isEmpty();
+    }
+
     void onTick(long tick) {
-        if (awaitedXid == NO_XID) {
+        if (!isWaiting()) {
             // All echoes share a tick, and so one wake-up.
             int intervalTicks = driver.isLeading() ? LEADER_ECHO_INTERVAL_TICKS : FOLLOWER_ECHO_INTERVAL_TICKS;
             // A leader's periodic reads make most echoes needless.
@@ -245,16 +262,19 @@ public final class SwitchSession implements ControlLink {
         }
     }
 
+    /** The handler gives up its requests, and synchronizes again at the next reply. */
     void declareSilent() {
         if (handler != null) {
             isSilent = true;
+            openXids.clear();
+            sendEchoIfIdle();
             handler.onSilent();
         }
     }
 
     /** Returns the ticks for which it has not replied to an open request. */
     long getWaitTicks(long tick) {
-        return awaitedXid == NO_XID ? 0 : tick - progressTick;
+        return isWaiting() ? tick - progressTick : 0;
     }
 
     /** As {@link #getWaitTicks}, but 0 unless changes wait. */
@@ -268,7 +288,7 @@ public final class SwitchSession implements ControlLink {
 
     void sendEchoIfIdle() {
         if (awaitedXid == NO_XID) {
-            sendRequest(Requests.ECHO);
+            sendNumbered(Requests.ECHO);
         }
     }
 
@@ -312,16 +332,36 @@ public final class SwitchSession implements ControlLink {
     }
 
     private void recordReply(byte[] reply) {
-        progressTick = driver.recordReply();
-        replyTick = progressTick;
-        if (Wire.getXid(reply) == awaitedXid && Wire.isLastPart(reply)) {
-            awaitedXid = NO_XID;
-            unconfirmedChangeCount = 0;
+        long xid = Wire.getXid(reply);
+        replyTick = driver.recordReply();
+        boolean isOvertaking = !openXids.isEmpty() && isLater(xid, openXids.firstLong());
+        if (!isOvertaking) {
+            progressTick = replyTick;
+        }
+        if (Wire.isLastPart(reply)) {
+            openXids.remove(xid);
+            if (xid == awaitedXid) {
+                awaitedXid = NO_XID;
+            }
+            if (!isWaiting()) {
+                unconfirmedChangeCount = 0;
+            }
+        }
+        // A switch answers all earlier requests before a barrier, so a reply is lost.
+        if (isOvertaking && Wire.getType(reply) == Wire.BARRIER_REPLY && !isSilent && driver.isLeading()) {
+            declareSilent();
         }
         if (isSilent && handler != null) {
             isSilent = false;
             handler.onResponsive();
         }
+    }
+
+    /** Returns whether {@code xid} is that of a request that was sent after that of {@code earlierXid}. The IDs wrap around. */
+    private boolean isLater(long xid, long earlierXid) {
+        return xid >= FIRST_REQUEST_XID
+                && xid <= Integer.MAX_VALUE
+                && (earlierXid < nextXid ? xid > earlierXid && xid < nextXid : xid > earlierXid || xid < nextXid);
     }
 
     /** Asynchronous messages do not show that the switch still processes requests. */

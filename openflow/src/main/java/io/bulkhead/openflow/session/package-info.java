@@ -5,7 +5,8 @@
  * {@code generation_id}, confirms with a quorum that it still leads, because a restarted switch forgets the generation,
  * and takes the master role. It then reads the tables, and sends only the difference. A failed read is retried, and
  * never taken for an empty table. Changes go out as meters, entries, entry deletions and meter deletions, with barriers
- * between. A switch that does not answer is unavailable, and keeps its rules.
+ * between. A switch that does not answer, or omits a reply, is unavailable until it has been read again, and keeps its
+ * rules.
  *
  * <ul>
  *   <li>The periodic audit compares entries by effect, and tolerates rounded meters.
