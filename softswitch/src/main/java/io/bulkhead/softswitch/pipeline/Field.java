@@ -14,6 +14,7 @@ enum Field {
     IPV4_SRC(2, 32, 32),
     IPV4_DST(2, 0, 32),
     ETH_SRC(3, 0, 48),
+    TCP_FLAGS(3, 48, 12),
     METADATA(4, 0, 64),
     VLAN_PCP(5, 61, 3),
     VLAN_VID(5, 48, 13),

@@ -12,7 +12,7 @@ final class FlowMatch {
     private static final long IPV4_FIELDS = toSet(Oxm.IP_PROTO, Oxm.IPV4_SRC, Oxm.IPV4_DST);
     private static final long ARP_FIELDS = toSet(Oxm.ARP_OP, Oxm.ARP_SPA, Oxm.ARP_TPA);
     private static final long MPLS_FIELDS = toSet(Oxm.MPLS_LABEL, Oxm.MPLS_TC, Oxm.MPLS_BOS);
-    private static final long TCP_FIELDS = toSet(Oxm.TCP_SRC, Oxm.TCP_DST);
+    private static final long TCP_FIELDS = toSet(Oxm.TCP_SRC, Oxm.TCP_DST, Oxm.TCP_FLAGS);
     private static final long UDP_FIELDS = toSet(Oxm.UDP_SRC, Oxm.UDP_DST);
 
     final long[] key = new long[Field.KEY_WORD_COUNT];
@@ -56,8 +56,13 @@ final class FlowMatch {
         }
         boolean isMasked = Oxm.isMasked(header);
         int payloadLength = isMasked ? 2 * oxm.valueLength : oxm.valueLength;
-        if (Oxm.getPayloadLength(header) != payloadLength || valueOffset + payloadLength > limit) {
+        int experimenterLength = oxm == Oxm.TCP_FLAGS ? Integer.BYTES : 0;
+        valueOffset += experimenterLength;
+        if (Oxm.getPayloadLength(header) != experimenterLength + payloadLength || valueOffset + payloadLength > limit) {
             throw new OpenFlowException(OFBadMatchCode.BAD_LEN);
+        }
+        if (experimenterLength > 0 && Bytes.readInt(message, offset + Oxm.HEADER_LENGTH) != Oxm.ONF_EXPERIMENTER_ID) {
+            throw new OpenFlowException(OFBadMatchCode.BAD_FIELD);
         }
         if ((presentFields & 1L << oxm.number) != 0) {
             throw new OpenFlowException(OFBadMatchCode.DUP_FIELD);

@@ -34,6 +34,7 @@ public final class Frame {
     private static final int HEADROOM = 3 * LABEL_LENGTH;
     private static final int BOTTOM_OF_STACK = 0x100;
     private static final int IPV4_HEADER_LENGTH = 20;
+    private static final int TCP_FLAGS_OFFSET = 12;
     private static final int ARP_LENGTH = 28;
 
     private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
@@ -269,6 +270,10 @@ public final class Frame {
         boolean isWhole = (getShort(header + 6) & 0x3FFF) == 0;
         if ((protocol == PROTOCOL_TCP || protocol == PROTOCOL_UDP) && isWhole && transport + 4 <= getLength()) {
             key[5] |= Integer.toUnsignedLong(getInt(transport));
+        }
+        boolean hasTransportHeader = (getShort(header + 6) & 0x1FFF) == 0;
+        if (protocol == PROTOCOL_TCP && hasTransportHeader && transport + TCP_FLAGS_OFFSET + 2 <= getLength()) {
+            key[3] |= (getShort(transport + TCP_FLAGS_OFFSET) & Field.TCP_FLAGS.maxValue) << Field.TCP_FLAGS.shift;
         }
     }
 

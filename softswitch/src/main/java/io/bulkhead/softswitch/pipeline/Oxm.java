@@ -2,7 +2,7 @@ package io.bulkhead.softswitch.pipeline;
 
 import org.jspecify.annotations.Nullable;
 
-/** The supported OpenFlow extensible match fields, by their numbers in the basic class. */
+/** The supported OpenFlow extensible match fields, by their numbers. All but {@link #TCP_FLAGS} are in the basic class. */
 enum Oxm {
     IN_PORT(0, 4, Field.IN_PORT, null),
     METADATA(2, 8, Field.METADATA, null),
@@ -26,12 +26,17 @@ enum Oxm {
     MPLS_LABEL(34, 4, Field.MPLS_LABEL, null),
     MPLS_TC(35, 1, Field.MPLS_TC, null),
     MPLS_BOS(36, 1, Field.MPLS_BOS, null),
-    TUNNEL_ID(38, 8, null, null);
+    TUNNEL_ID(38, 8, null, null),
+    /** An extension of the ONF for OpenFlow 1.3. Its experimenter ID precedes its value. */
+    TCP_FLAGS(42, 2, Field.TCP_FLAGS, null);
 
     /** A header holds the class, the field's number, a mask flag and the length of the value and the mask. */
     static final int HEADER_LENGTH = 4;
 
+    static final int ONF_EXPERIMENTER_ID = 0x4f4e_4600;
+
     private static final int BASIC_CLASS = 0x8000;
+    private static final int EXPERIMENTER_CLASS = 0xffff;
     private static final @Nullable Oxm[] BY_NUMBER = new Oxm[128];
 
     static {
@@ -58,7 +63,8 @@ enum Oxm {
 
     /** Returns null if the field is not supported. */
     static @Nullable Oxm findField(int header) {
-        return header >>> 16 == BASIC_CLASS ? BY_NUMBER[header >>> 9 & 0x7F] : null;
+        Oxm oxm = BY_NUMBER[header >>> 9 & 0x7F];
+        return header >>> 16 == (oxm == TCP_FLAGS ? EXPERIMENTER_CLASS : BASIC_CLASS) ? oxm : null;
     }
 
     static boolean isMasked(int header) {
