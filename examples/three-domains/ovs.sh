@@ -11,6 +11,9 @@ deployment=$(realpath "${2:?$usage}")
 run_directory=/run/bulkhead-example
 domains=(west carrier east)
 endpoints=(pmu pdc)
+# The launcher of the archive or of the source tree.
+root=$(realpath "$(dirname "$0")/../..")
+PATH=$PATH:$root/bin:$root
 # Holds every address that this script gives the machine or routes to a domain. hosts.txt names the same addresses.
 control_prefix=192.0.2.0/28
 control_address_pattern='192\.0\.2\.([0-9]|1[0-5])\b'
@@ -35,7 +38,7 @@ list_address_conflicts() {
 check_preconditions() {
     local name file conflicts
     ((EUID == 0)) || exit_with_error "up needs root"
-    for name in ip ss tc ethtool ovs-vsctl ovs-vswitchd ovsdb-server ovsdb-tool; do
+    for name in bulkhead ip ss tc ethtool ovs-vsctl ovs-vswitchd ovsdb-server ovsdb-tool; do
         command -v "$name" >/dev/null || exit_with_error "$name is not installed"
     done
     for name in "${domains[@]}"; do
@@ -141,11 +144,20 @@ add_link_port() {
     } | ip netns exec "bulkhead-${1%-*}" tc -batch -
 }
 
+# Arguments: switch, port, MTU.
+add_length_filter() {
+    ip -n "bulkhead-${1%-*}" link set dev "$1.$2" xdpgeneric object "$run_directory/filter-$3.o" section xdp
+}
+
 # Arguments: switch, port, switch, port. The MTU leaves room for labels.
 add_link() {
     ip link add "$1.$2" mtu 1600 netns "bulkhead-${1%-*}" type veth peer name "$3.$4" mtu 1600 netns "bulkhead-${3%-*}"
     add_link_port "$1" "$2"
     add_link_port "$3" "$4"
+    if [[ ${1%-*} != "${3%-*}" ]]; then
+        add_length_filter "$1" "$2" 1504
+        add_length_filter "$3" "$4" 1504
+    fi
 }
 
 # Arguments: endpoint, switch, port, IP address, MAC address.
@@ -153,6 +165,7 @@ add_endpoint() {
     ip netns add "bulkhead-$1"
     ip link add "$2.$3" netns "bulkhead-${2%-*}" type veth peer name eth0 address "$5" netns "bulkhead-$1"
     add_port "$2" "$3"
+    add_length_filter "$2" "$3" 1500
     ip -n "bulkhead-$1" link set eth0 up
     ip -n "bulkhead-$1" address add "$4/32" dev eth0
     ip -n "bulkhead-$1" route add default via 169.254.1.1 dev eth0 onlink
@@ -167,6 +180,9 @@ up)
     add_domain west 192.0.2.1 192.0.2.2
     add_domain carrier 192.0.2.5 192.0.2.6
     add_domain east 192.0.2.9 192.0.2.10
+    for mtu in 1500 1504; do
+        bulkhead switch filter --mtu "$mtu" "$run_directory/filter-$mtu.o"
+    done
     datapath_id=0
     for switch in {west,carrier,east}-{1,2}; do
         add_switch "$switch" $((++datapath_id))

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the setup of docs/switches.md, the example's script and {@code switch check} on Open vSwitch. */
 @Timeout(180)
@@ -37,7 +39,6 @@ class SwitchSetupIT {
             set -e
             mount -t tmpfs tmpfs /run
             mount --bind /dev/null /etc/resolv.conf || true
-            bulkhead() { "$java" -XX:TieredStopAtLevel=1 -cp "$classpath" io.bulkhead.cli.Main "$@"; }
             """;
 
     /** Each port has a host behind it, and merges frames as a physical interface does. The switch has a management address. */
@@ -115,14 +116,47 @@ class SwitchSetupIT {
                 .contains("lost_segments=0\n", "stack_datagrams=0 addresses=0\n");
     }
 
-    /** Shows that the measurements find both faults. */
+    /** Shows that the measurements find both faults. An XDP program would also turn the offload off. */
     @Test
     void setupWithoutOffloadAndFilterCommandsHasBothFaults() throws Exception {
-        String recipe = readRecipe().replaceAll("(?m)^ *(ethtool|tc filter add dev \\$port) .*\n", "");
+        String recipe = readRecipe().replaceAll("(?m)^ *(ethtool|ip .* xdpgeneric|tc filter add dev \\$port) .*\n", "");
 
         assertThat(runSuccessfully(SWITCH_HOST + recipe + MEASUREMENTS))
                 .containsPattern("lost_segments=[1-9]")
                 .containsPattern("stack_datagrams=[1-9]");
+    }
+
+    /** The daemon is stopped while the frames arrive, so that it reads them in one batch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oversizedFrameDropsLaterFramesOnlyWithoutTheFilter(boolean hasFilter) throws Exception {
+        String recipe = hasFilter ? readRecipe() : readRecipe().replaceAll("(?m)^.*xdpgeneric.*\n", "");
+
+        assertThat(runSuccessfully(SWITCH_HOST + recipe + """
+                ovs-vsctl set Interface eth1 bfd:enable=false mtu_request=1500
+                ovs-ofctl -O OpenFlow13 add-flow br0 in_port=1,actions=output:2
+                ovs-ofctl -O OpenFlow13 add-flow br0 in_port=2,actions=output:1
+                ip -n host2 link set eth0 mtu 1504
+                ip netns exec host2 ping -c 1 -w 30 10.1.0.1
+                count_requests() { ip netns exec host1 nstat -saz IcmpInEchos | awk 'END {print $2}'; }
+                first_count=$(count_requests)
+                kill -STOP $(cat /run/ovs-vswitchd.pid)
+                for packet_bytes in 1504 1500; do
+                    ip netns exec host2 ping -c 1 -W 0.01 -s $((packet_bytes - 28)) 10.1.0.1 || true
+                done
+                kill -CONT $(cat /run/ovs-vswitchd.pid)
+                ip netns exec host1 ping -c 1 -w 30 10.1.0.2
+                echo "delivered_count=$(($(count_requests) - first_count))"
+                """)).contains("delivered_count=" + (hasFilter ? 1 : 0));
+    }
+
+    @Test
+    void checkComparesLinksWithTheHostMtu() throws Exception {
+        assertThat(runSuccessfully(SWITCH_HOST + readRecipe() + """
+                sed '0,/{/s//{"host_mtu": 9000,/' ../network.json >/run/jumbo.json
+                bulkhead switch check . --network /run/jumbo.json || true
+                """))
+                .contains("its MTU of 1600 drops labelled packets of 9000 bytes", "above an MTU of 9000");
     }
 
     @Test
@@ -135,7 +169,6 @@ class SwitchSetupIT {
         String output = runSuccessfully(PRELUDE + """
                 "$example/ovs.sh" up "$directory/grid"
                 export OVS_RUNDIR=/run/bulkhead-example/west
-                export -f bulkhead
                 cd "$directory/grid/switches-west"
                 ip netns exec bulkhead-west bash -c '%s' || true
                 """.formatted(CHECK));
@@ -166,7 +199,8 @@ class SwitchSetupIT {
                         "port 1 (eth1, link l1): it has no priority queues",
                         "port 1 (eth1, link l1): its frames also reach the host's own IP stack",
                         "port 2 (eth2, endpoint pmu): generic-receive-offload merges",
-                        "port 2 (eth2, endpoint pmu): BFD is on");
+                        "port 2 (eth2, endpoint pmu): BFD is on",
+                        "port 2 (eth2, endpoint pmu): no filter drops its frames above an MTU of 1500");
         assertOnlyBufferFaults(outputs.get(1), "br0");
     }
 
@@ -175,7 +209,7 @@ class SwitchSetupIT {
         List<String> outputs = checkAndApplyRemedies(readRecipe() + """
                 ovs-vsctl remove Interface eth1 bfd min_rx -- set Interface eth2 ingress_policing_rate=1000
                 ovs-vsctl set Controller $controller controller_queue_size=100 controller_rate_limit=100
-                ip link set eth2 mtu 9000
+                ovs-vsctl set Interface eth2 mtu_request=1400
                 ip address add 10.7.0.1/24 dev eth2
                 tc class change dev eth1 parent 1: classid 1:1 htb rate 10mbit
                 tc class change dev eth1 parent 10: classid 10:2 htb prio 4 rate 1tbit quantum 1600
@@ -189,7 +223,7 @@ class SwitchSetupIT {
                         "a controller_rate_limit drops probes",
                         "BFD waits longer",
                         "ingress policing",
-                        "its MTU of 1600 drops labelled packets of 9000 bytes",
+                        "its MTU of 1400 is below host_mtu=1500",
                         "it has the addresses [10.7.0.1]",
                         "its shaper's rate is not capacity_mbps=100",
                         "queue 1 is not served in strict priority",
@@ -249,10 +283,6 @@ class SwitchSetupIT {
         return Namespaces.runCommands(
                 commands,
                 Map.of(
-                        "java",
-                                Path.of(System.getProperty("java.home"), "bin", "java")
-                                        .toString(),
-                        "classpath", System.getProperty("java.class.path"),
                         "example", EXAMPLE.toString(),
                         "directory", directory.toString()),
                 directory);

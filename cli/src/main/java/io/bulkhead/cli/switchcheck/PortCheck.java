@@ -26,8 +26,8 @@ final class PortCheck {
     /** A silent cut takes three intervals to detect, and a reroute must end within 2 s. */
     private static final long MAX_BFD_INTERVAL_MS = 250;
 
-    private static final long MIN_HOST_MTU = 1500;
-    private static final long LABEL_BYTES = 8;
+    /** A packet has one label on a boundary link, and up to two on any other. */
+    private static final int LABEL_BYTES = 4;
 
     private record Port(String subject, OvsRow port, OvsRow row, JsonNode device) {
         String name() {
@@ -57,14 +57,9 @@ final class PortCheck {
     }
 
     void checkPorts(OvsRow bridge, Switch element) throws IOException {
-        long hostMtu = MIN_HOST_MTU;
         for (Endpoint endpoint : network.endpoints()) {
             if (endpoint.switchId().equals(element.id())) {
-                Optional<Port> port = checkPort(bridge, endpoint.port(), "endpoint " + endpoint.id());
-                port.ifPresent(this::checkAccessPort);
-                hostMtu = Math.max(
-                        hostMtu,
-                        port.map(found -> found.device.path("mtu").asLong()).orElse(0L));
+                checkPort(bridge, endpoint.port(), "endpoint " + endpoint.id()).ifPresent(this::checkAccessPort);
             }
         }
         for (Link link : network.links()) {
@@ -72,7 +67,7 @@ final class PortCheck {
                 Optional<Port> port = checkPort(
                         bridge, link.a().equals(element.id()) ? link.portA() : link.portB(), "link " + link.id());
                 if (port.isPresent()) {
-                    checkLinkPort(port.get(), link, hostMtu);
+                    checkLinkPort(port.get(), link);
                 }
             }
         }
@@ -170,9 +165,30 @@ final class PortCheck {
                     "BFD is on, so the port is down unless the endpoint runs it too",
                     createSetting(port, "bfd:enable=false"));
         }
+        long mtu = port.device.path("mtu").asLong();
+        if (mtu < network.hostMtu()) {
+            addFault(
+                    port,
+                    "its MTU of " + mtu + " is below host_mtu=" + network.hostMtu()
+                            + ", so a longer packet is dropped together with other flows' frames",
+                    createSetting(port, "mtu_request=" + network.hostMtu()));
+        }
+        checkLengthFilter(port, new LengthFilter(network.hostMtu()));
     }
 
-    private void checkLinkPort(Port port, Link link, long hostMtu) throws IOException {
+    private void checkLengthFilter(Port port, LengthFilter filter) {
+        if (!port.device.at("/xdp/prog/name").asText().equals(filter.getName())) {
+            addFault(
+                    port,
+                    "no filter drops its frames above an MTU of " + filter.mtu()
+                            + " bytes, which make Open vSwitch drop other flows' frames",
+                    "bulkhead switch filter --mtu " + filter.mtu() + " /run/" + filter.getName() + ".o",
+                    "ip -force link set dev " + port.name() + " xdpgeneric object /run/" + filter.getName()
+                            + ".o section xdp");
+        }
+    }
+
+    private void checkLinkPort(Port port, Link link) throws IOException {
         if (!hasBfd(port)) {
             addFault(
                     port,
@@ -189,11 +205,15 @@ final class PortCheck {
                     createSetting(port, "bfd:min_tx=50 bfd:min_rx=50 bfd:mult=3 bfd:decay_min_rx=0"));
         }
         long mtu = port.device.path("mtu").asLong();
-        if (mtu < hostMtu + LABEL_BYTES) {
+        int hostMtu = network.hostMtu();
+        if (mtu < hostMtu + 2 * LABEL_BYTES) {
             addFault(
                     port,
                     "its MTU of " + mtu + " drops labelled packets of " + hostMtu + " bytes",
-                    createSetting(port, "mtu_request=" + Math.max(LinkQueues.LINK_MTU, hostMtu + LABEL_BYTES)));
+                    createSetting(port, "mtu_request=" + Math.max(LinkQueues.LINK_MTU, hostMtu + 2 * LABEL_BYTES)));
+        }
+        if (network.isBoundary(link)) {
+            checkLengthFilter(port, new LengthFilter(hostMtu + LABEL_BYTES));
         }
         // A virtual interface has a kind, and reports a nominal speed.
         boolean isPhysical = !port.device.path("linkinfo").has("info_kind");

@@ -5,17 +5,22 @@ import io.bulkhead.deployment.SwitchesConfig;
 import io.bulkhead.model.network.NetworkFile;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "switch", description = "Checks the settings of Open vSwitch on this host.")
+@Command(name = "switch", description = "Sets up and checks Open vSwitch on this host.")
 public final class SwitchCommand {
+    private static final int MIN_FILTER_MTU = 576;
+    private static final int MAX_FILTER_MTU = 9_220;
+
     @Spec
     private CommandSpec spec;
 
@@ -55,5 +60,24 @@ public final class SwitchCommand {
         output.println("Checked " + String.join(", ", checked) + ". Faults: "
                 + check.getFaults().size());
         return check.getFaults().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    @Command(
+            name = "filter",
+            description = "Writes the XDP program that drops a port's oversized frames, for 'ip link set'.")
+    void writeLengthFilter(
+            @Option(
+                            names = "--mtu",
+                            required = true,
+                            paramLabel = "BYTES",
+                            description = "host_mtu for an access port, and 4 more for a link to another domain.")
+                    int mtu,
+            @Parameters(paramLabel = "FILE", description = "The object file to write.") Path file)
+            throws IOException {
+        if (mtu < MIN_FILTER_MTU || mtu > MAX_FILTER_MTU) {
+            throw new ParameterException(
+                    spec.commandLine(), "--mtu=" + mtu + "; expected " + MIN_FILTER_MTU + " to " + MAX_FILTER_MTU);
+        }
+        Files.write(file, new LengthFilter(mtu).encodeObject());
     }
 }
