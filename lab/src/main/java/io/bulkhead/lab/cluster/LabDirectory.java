@@ -71,13 +71,18 @@ public record LabDirectory(Path root) {
 
     /** Throws unless the lab was created for {@code network}. */
     public void checkNetwork(Network network) throws IOException {
-        Network stored = readNetwork();
-        if (!stored.domains().equals(network.domains())
-                || !stored.switches().equals(network.switches())
-                || !stored.links().equals(network.links())
-                || !stored.endpoints().equals(network.endpoints())) {
+        // Releases before 0.5.0 stored the links as a workload has them, without room for the labels.
+        if (!hasSameElements(readNetwork(), network)
+                && !hasSameElements(NetworkFile.readWorkload(getSwitchState().getNetworkFile()), network)) {
             throw new IOException("directory " + root + " holds a lab for another network");
         }
+    }
+
+    private static boolean hasSameElements(Network first, Network second) {
+        return first.domains().equals(second.domains())
+                && first.switches().equals(second.switches())
+                && first.links().equals(second.links())
+                && first.endpoints().equals(second.endpoints());
     }
 
     public Layout readLayout() throws IOException {

@@ -1,5 +1,6 @@
 package io.bulkhead.lab.cluster;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.collect.Streams;
 import io.bulkhead.lab.workload.Action.Peers;
@@ -33,8 +34,12 @@ public record Layout(
 
     public record Gateway(String name, String host) {}
 
-    /** A proxy that carries traffic while none of {@code isolationKeys} is isolated. */
-    public record ProxyRoute(Address listenAddress, Address target, Set<String> isolationKeys, int oneWayDelayUs) {}
+    /** A proxy that carries traffic while none of {@code isolationKeys} is isolated. Release 0.2.0 stored them under the alias. */
+    public record ProxyRoute(
+            Address listenAddress,
+            Address target,
+            @JsonAlias("processes") Set<String> isolationKeys,
+            int oneWayDelayUs) {}
 
     /** Names the connections between {@code process} and {@code peers}, or all of its connections for null. */
     static String getIsolationKey(String process, @Nullable Peers peers) {
