@@ -112,6 +112,7 @@ Figures name synthetic reference workloads, which are not in this repository. `w
 
 ## Test tools
 
+- [Tests that failed now and then](unreliable-tests.md)
 - [The deterministic simulator](simulator.md)
 - [What the seeds could not see](simulator-coverage.md)
 - [The lab's faults, processes and client](lab.md)
