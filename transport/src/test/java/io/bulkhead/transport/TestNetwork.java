@@ -1,13 +1,13 @@
 package io.bulkhead.transport;
 
-import java.time.Duration;
-import org.awaitility.Awaitility;
 import com.google.protobuf.StringValue;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.awaitility.Awaitility;
 
 /** An authority, one parent replica that listens on loopback, and the clients that a test adds. */
 final class TestNetwork implements AutoCloseable {
