@@ -8,6 +8,7 @@ import io.bulkhead.agreement.DiskStore;
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.ProcessNames;
+import io.bulkhead.model.ParentInventory;
 import io.bulkhead.transport.PortAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,11 +30,16 @@ final class RestoreIT {
         List<String> replicas = ProcessNames.getReplicaNames(group);
         Path backup = root.resolve("backup");
         Deployment other = new Deployment(root.resolve("other"));
+        long legIdKey;
         try (PortAllocator ports = new PortAllocator();
                 TestDeployment servers = new TestDeployment(root)) {
             int firstPort = ports.allocatePort();
             runCommand("init", EXAMPLE, "--directory", servers.deployment.root(), "--first-port", firstPort);
             runCommand("init", EXAMPLE, "--directory", other.root(), "--first-port", firstPort);
+            legIdKey = servers.deployment
+                    .getProcess("controller-west-1")
+                    .readDomainInventory()
+                    .getLegIdKey();
             servers.start(replicas);
             servers.waitUntilReady(replicas);
             runCommand("backup", servers.deployment.getProcess(replicas.get(0)).path(), backup);
@@ -45,16 +51,48 @@ final class RestoreIT {
         assertThat(result.output()).contains("is a backup of deployment");
         assertThat(replica.getDataDirectory()).doesNotExist();
 
+        if (group.equals("west")) {
+            assertThat(replica.readDomainInventory().getLegIdKey()).isNotEqualTo(legIdKey);
+        }
         boolean isSuperuser = System.getProperty("user.name").equals("root");
         if (isSuperuser) {
             Files.setAttribute(replica.path(), "unix:uid", SERVICE_USER_ID);
         }
         runCommand("restore", "--other-deployment", replica.path(), backup);
+        if (group.equals("west")) {
+            assertThat(replica.readDomainInventory().getLegIdKey()).isEqualTo(legIdKey);
+            assertThat(replica.readDomainInventory().getRevision()).isPositive();
+        }
         try (Stream<Path> files = Files.walk(replica.getDataDirectory())) {
             for (Path file : files.toList()) {
                 assertThat(Files.getOwner(file)).isEqualTo(Files.getOwner(replica.path()));
             }
         }
+    }
+
+    @Test
+    void rejectsAnotherDeploymentWithOtherNumbers(@TempDir Path root) throws IOException {
+        runCommand("init", EXAMPLE, "--directory", root.resolve("former"));
+        runCommand("init", EXAMPLE, "--directory", root.resolve("present"));
+        ProcessDirectory former = new Deployment(root.resolve("former")).getProcess("controller-parent-1");
+        ProcessDirectory present = new Deployment(root.resolve("present")).getProcess("controller-parent-1");
+        // As if `network apply` had removed the first endpoint.
+        ParentInventory.Builder inventory =
+                former.readParentInventory().toBuilder().setRevision(2);
+        inventory.getEndpointsBuilderList().forEach(endpoint -> endpoint.setNumber(endpoint.getNumber() + 1));
+        former.writeInventory(inventory.build());
+        DiskStore.open(former.getDataDirectory(), "group=parent").close();
+        Path backup = root.resolve("backup");
+        runCommand("backup", former.path(), backup);
+
+        TestDeployment.Result result = tryCommand("restore", "--other-deployment", present.path(), backup);
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.output())
+                .contains("endpoint " + inventory.getEndpoints(0).getId() + " had number 1");
+        assertThat(present.getDataDirectory()).doesNotExist();
+        runCommand("restore", "--other-deployment", "--skip-number-check", present.path(), backup);
+        assertThat(present.readParentInventory()).isEqualTo(inventory.build());
     }
 
     @Test

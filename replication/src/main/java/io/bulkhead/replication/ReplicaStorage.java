@@ -3,6 +3,7 @@ package io.bulkhead.replication;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -27,6 +28,9 @@ import org.apache.ratis.util.IOUtils;
 /** An operator's actions on the directory of a replica, from another process. */
 public final class ReplicaStorage {
     private static final int MAX_OPEN_ATTEMPTS = 10;
+
+    /** Release 0.5.0 used the archive's comment, which holds only 64 KiB. */
+    private static final String LABEL_ENTRY = "label";
 
     private ReplicaStorage() {}
 
@@ -55,7 +59,8 @@ public final class ReplicaStorage {
             Files.createFile(
                     partialFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(partialFile))) {
-                zip.setComment(label);
+                zip.putNextEntry(new ZipEntry(LABEL_ENTRY));
+                zip.write(label.getBytes(StandardCharsets.UTF_8));
                 for (Path file : listFiles(staging)) {
                     zip.putNextEntry(new ZipEntry(staging.relativize(file).toString()));
                     Files.copy(file, zip);
@@ -72,7 +77,10 @@ public final class ReplicaStorage {
     /** Returns the label that {@link #backUp} stored, or the empty string. {@link #restore} rejects a file that is no backup. */
     public static String readBackupLabel(Path backupFile) throws IOException {
         try (ZipFile zip = new ZipFile(backupFile.toFile())) {
-            return Objects.requireNonNullElse(zip.getComment(), "");
+            ZipEntry entry = zip.getEntry(LABEL_ENTRY);
+            return entry == null
+                    ? Objects.requireNonNullElse(zip.getComment(), "")
+                    : new String(zip.getInputStream(entry).readAllBytes(), StandardCharsets.UTF_8);
         } catch (ZipException e) {
             return "";
         }

@@ -1,15 +1,22 @@
 package io.bulkhead.cli.deployment;
 
+import com.google.common.collect.Iterables;
+import com.google.protobuf.MessageLite;
 import io.bulkhead.agreement.DiskStore;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.deployment.inventory.NumberConflicts;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.ParentInventory;
 import io.bulkhead.replication.ReplicaStorage;
 import io.bulkhead.transport.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,6 +27,8 @@ import picocli.CommandLine.Parameters;
                 "Fills one empty replica from a backup of its group. Stop the whole group and move its data aside first."
                         + " In the parent, restore the same backup to every replica.")
 public final class RestoreCommand implements Callable<Integer> {
+    private static final int MAX_LISTED_CONFLICT_COUNT = 5;
+
     @Parameters(index = "0", paramLabel = "DIRECTORY", description = "The replica's directory.")
     private Path directory;
 
@@ -31,29 +40,40 @@ public final class RestoreCommand implements Callable<Integer> {
             description = "Accept a backup from before the deployment was initialized again.")
     private boolean acceptsOtherDeployment;
 
+    @Option(
+            names = "--skip-number-check",
+            description = "With --other-deployment: accept a backup that numbers the network's elements differently."
+                    + " Unless you restore every group's backup before any process starts, packets reach wrong hosts.")
+    private boolean skipsNumberCheck;
+
     @Override
     public Integer call() throws IOException {
         ProcessDirectory replica = new ProcessDirectory(directory);
         ControllerConfig config = replica.readConfig(ControllerConfig.class);
         if (config.isParent()) {
             rejectRaftBackup();
-            checkLabel(DiskStore.readBackupLabel(file), replica);
+        }
+        BackupLabel backup = BackupLabel.parse(
+                config.isParent() ? DiskStore.readBackupLabel(file) : ReplicaStorage.readBackupLabel(file));
+        MessageLite inventory =
+                backup != null && checkOrigin(backup, replica) ? prepareInventory(backup, replica, config) : null;
+        if (config.isParent()) {
             DiskStore.restore(file, replica.getDataDirectory());
         } else {
-            checkLabel(ReplicaStorage.readBackupLabel(file), replica);
             ReplicaStorage.restore(file, config.group(), replica.getDataDirectory());
+        }
+        if (inventory != null) {
+            replica.writeInventory(inventory);
         }
         PrivateFiles.inheritOwner(replica.getDataDirectory());
         return 0;
     }
 
-    private void checkLabel(String text, ProcessDirectory replica) throws IOException {
-        BackupLabel backup = BackupLabel.parse(text);
-        if (backup == null) {
-            return;
-        }
+    /** Returns whether {@code backup} is of another deployment. */
+    private boolean checkOrigin(BackupLabel backup, ProcessDirectory replica) throws IOException {
         BackupLabel own = BackupLabel.create(replica);
-        if (!backup.deploymentId().equals(own.deploymentId()) && !acceptsOtherDeployment) {
+        boolean isOther = !backup.deploymentId().equals(own.deploymentId());
+        if (isOther && !acceptsOtherDeployment) {
             throw new IOException("file " + file + " is a backup of deployment " + backup.deploymentId() + ", and "
                     + directory + " belongs to " + own.deploymentId()
                     + ". If that one was initialized again from the same network.json, pass --other-deployment");
@@ -62,6 +82,39 @@ public final class RestoreCommand implements Callable<Integer> {
         if (own.time().isBefore(backup.time())) {
             throw new IOException("this machine's time " + own.time() + " is before the backup's, " + backup.time()
                     + "; set the clock, or the group would repeat revisions");
+        }
+        return isOther;
+    }
+
+    /**
+     * Returns the inventory of another deployment's backup, or null if it has none. Its revision outranks that of {@code init}, so the
+     * group stores it, and the replicas that start empty take it over.
+     */
+    private @Nullable MessageLite prepareInventory(
+            BackupLabel backup, ProcessDirectory replica, ControllerConfig config) throws IOException {
+        if (backup.inventory().isEmpty()) {
+            checkNumbers(List.of("a backup of release 0.5.0 does not list them"));
+            return null;
+        }
+        if (config.isDomain()) {
+            DomainInventory former = DomainInventory.parseFrom(backup.inventory());
+            checkNumbers(NumberConflicts.listConflicts(former, replica.readDomainInventory()));
+            return former.toBuilder()
+                    .setRevision(Math.max(former.getRevision(), 1))
+                    .build();
+        }
+        ParentInventory former = ParentInventory.parseFrom(backup.inventory());
+        checkNumbers(NumberConflicts.listConflicts(former, replica.readParentInventory()));
+        return former.toBuilder().setRevision(Math.max(former.getRevision(), 1)).build();
+    }
+
+    private void checkNumbers(List<String> conflicts) throws IOException {
+        if (!conflicts.isEmpty() && !skipsNumberCheck) {
+            throw new IOException("file " + file + " and the switches' rules may number the network differently from "
+                    + directory + " (" + String.join(", ", Iterables.limit(conflicts, MAX_LISTED_CONFLICT_COUNT))
+                    + "), so a group that starts without its backup would deliver packets to wrong hosts. Start no process."
+                    + " Restore every group's backup with --skip-number-check, or initialize again from a network.json"
+                    + " that lists the elements, removed ones included, in the order in which they were added");
         }
     }
 

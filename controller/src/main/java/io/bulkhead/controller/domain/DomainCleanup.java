@@ -1,6 +1,7 @@
 package io.bulkhead.controller.domain;
 
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_FENCES_VALUE;
+import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_GENERATION_VALUE;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_HOPS_VALUE;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_INGRESSES;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_INGRESSES_VALUE;
@@ -11,8 +12,10 @@ import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_PINNED_LEGS
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REMOVALS_VALUE;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REQUESTS;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REQUESTS_VALUE;
+import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_SESSION_VALUE;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_UNREAD_SWITCHES_VALUE;
 
+import com.google.common.primitives.Ints;
 import io.bulkhead.controller.RecordCleaner;
 import io.bulkhead.controller.domain.state.StoreTables;
 import io.bulkhead.model.AccessPort;
@@ -45,6 +48,9 @@ public final class DomainCleanup {
     private final BitSet links = new BitSet();
     private final Map<String, AccessPort> endpoints = new HashMap<>();
     private final Long2ObjectMap<LegEnds> validLegs = new Long2ObjectOpenHashMap<>();
+
+    /** The store is from a deployment with another {@code leg_id_key}. */
+    private boolean hasForeignLegs;
 
     private DomainCleanup(DomainInventory inventory) {
         graph = new InteriorGraph(inventory);
@@ -94,7 +100,10 @@ public final class DomainCleanup {
                 DOMAIN_TABLE_REMOVALS_VALUE, StoredRemoval.parser(), (key, removal) -> cleanRemoval(removal));
         cleaner.deleteKeys(DOMAIN_TABLE_FENCES_VALUE, number -> !switches.get((int) number));
         cleaner.deleteKeys(DOMAIN_TABLE_LOOPBACK_ENTRIES_VALUE, number -> !switches.get((int) number));
-        cleaner.deleteKeys(DOMAIN_TABLE_UNREAD_SWITCHES_VALUE, number -> !switches.get((int) number));
+        cleaner.deleteKeys(DOMAIN_TABLE_UNREAD_SWITCHES_VALUE, number -> hasForeignLegs || !switches.get((int) number));
+        // Without these, every switch is ahead of the log, and its rules are adopted.
+        cleaner.deleteKeys(DOMAIN_TABLE_GENERATION_VALUE, key -> hasForeignLegs);
+        cleaner.deleteKeys(DOMAIN_TABLE_SESSION_VALUE, key -> hasForeignLegs);
         cleaner.cleanTable(
                 DOMAIN_TABLE_PINNED_LEGS_VALUE,
                 StoredPinnedLeg.parser(),
@@ -122,6 +131,12 @@ public final class DomainCleanup {
             endSwitch = graph.getToSwitch(directedLink);
         }
         if (leg.getExitPort() != Leg.NO_EXIT_PORT && graph.findPortSwitch(leg.getExitPort()) != endSwitch) {
+            return null;
+        }
+        if (graph.createLeg(leg.getStartSwitch(), Ints.toArray(leg.getLinksList()), leg.getExitPort())
+                        .getId()
+                != id) {
+            hasForeignLegs = true;
             return null;
         }
         validLegs.put(id, new LegEnds(leg.getStartSwitch(), endSwitch, leg.getExitPort()));
