@@ -99,6 +99,6 @@ Now a cancelled update charges the domain that it waits for, and that limit depe
 2. **The tail of a cut:** see [the order of rank](order-of-rank.md#open).
 3. **Ranks of standbys, and who revokes:** [the order of rank](order-of-rank.md) replaces the first two decisions above.
 4. **A round's timeout still cancels its update:** see [the faults in regions](faults-in-regions.md).
-5. **Plans** keep their own order, evictions and withholding, with their pinned tests. [A replacement](plans-as-holds.md) exists, but was slower.
+5. **Plans** are [cached holds](plans-as-holds.md), but keep their own bulk commit.
 6. **The work around the allocator** is still one object at a time: about 34 µs of the parent's thread for each flow, simulated.
 7. **Size.** `controller`, `routing` and `allocation` have 63,544 lines, against 54,420 in 0.4.0.

@@ -1,5 +1,7 @@
 # A liar's interior risks take the budget of other plans
 
+What this page calls open was fixed by [plans as cached holds](../plans-as-holds.md).
+
 **Open.** `PlanWeaknessTest.falseInteriorRisksTakeNoBudgetOfOtherPlans` is expected to fail. The liar takes at most one entry for each flow, from the smallest plans. Their flows are then negotiated after a cut.
 
 **Attempt, run and undone.** `RiskRanking` put the risks that the parent counts itself before all interior ones. The test passed. But in an honest network with the default budget,

@@ -1,4 +1,6 @@
-# A plan's outdated refusal gave an urgent flow's capacity to lower priorities (open)
+# A plan's outdated refusal gave an urgent flow's capacity to lower priorities
+
+What this page calls open was fixed by [plans as cached holds](../plans-as-holds.md).
 
 **Found by** a model-made tester, on real processes at 70c3a093.
 

@@ -1,4 +1,6 @@
-# A plan refuses flows that fit once a survivor has moved (open)
+# A plan refuses flows that fit once a survivor has moved
+
+What this page calls open was fixed by [plans as cached holds](../plans-as-holds.md).
 
 **Found by** a model-made tester, with one planned cut after which 60 diverse flows had to replace their surviving paths.
 

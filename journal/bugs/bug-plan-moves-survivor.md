@@ -1,4 +1,6 @@
-# A plan interrupted a flow that had one path left (open)
+# A plan interrupted a flow that had one path left
+
+What this page calls open was fixed by [plans as cached holds](../plans-as-holds.md).
 
 - **Found by** a model-made review of containment.
 - **Symptom:** a cut broke one path of a diverse flow, and its plan replaced both. A domain on the new active path had stopped programming its switches after the plan's probe, and the flow lost its packets for one deadline.

@@ -1,5 +1,7 @@
 # A plan precedes an urgent flow whose planned detour fails too
 
+What this page calls open was fixed by [plans as cached holds](../plans-as-holds.md), apart from a detour that is reported down after the activation.
+
 **Open. No fix was tried.**
 
 **Found by** a model-made tester, on real processes at a0040f3b: a plain flow in 2 of 3 runs, and a member of a diversity group in 2 of 2.

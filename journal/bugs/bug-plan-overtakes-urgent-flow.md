@@ -1,5 +1,7 @@
 # A plan gave its detour to low priorities while a more urgent flow was refused
 
+What this page calls open was fixed by [plans as cached holds](../plans-as-holds.md).
+
 **Found by** a model-made tester, on real processes, in three ways. Each left a flow of priority 2 or 7 `refused` after a cut that rerouted 60 flows of priority 1.
 
 **Common cause.** An activation precedes every negotiation. So any flow without a ready path in the plan came last, whatever its priority: a member of a

@@ -1,5 +1,7 @@
 # A plan used an interior link that was known to be lossy or slow
 
+What this page calls open was fixed by [plans as cached holds](../plans-as-holds.md).
+
 **Found by** a model-made tester, on Open vSwitch at 70c3a093, with the plan built before the link's alarm and after it.
 
 **How it showed.** The cut moved 60 flows onto a link that delivered nothing, beside a clean detour. They moved again 0.2 to 0.5 s later.

@@ -14,7 +14,6 @@ package io.bulkhead.controller;
  * @param maxStartsPerStep keeps steps short, so that the first flows of a storm are installed while the last still wait
  * @param planEntriesPerFlow the budget of all contingency plans together, unless the inventory has one
  * @param minPlannedFlowCount a risk with fewer flows is negotiated in a few rounds, and gets no plan
- * @param maxWithheldEntryCount entries yield to a more urgent flow and are negotiated, which would take seconds for more than this
  */
 public record Settings(
         long drainNs,
@@ -26,18 +25,13 @@ public record Settings(
         int busyUpdateCount,
         int maxStartsPerStep,
         int planEntriesPerFlow,
-        int minPlannedFlowCount,
-        int maxWithheldEntryCount) {
+        int minPlannedFlowCount) {
     private static final long MS = 1_000_000;
 
     public static final Settings DEFAULTS =
-            new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 2_000, 4_096, 3, 50, 1_024);
+            new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 2_000, 4_096, 3, 50);
 
     public Settings withPlans(int entriesPerFlow, int minFlowCount) {
-        return withPlans(entriesPerFlow, minFlowCount, maxWithheldEntryCount);
-    }
-
-    public Settings withPlans(int entriesPerFlow, int minFlowCount, int maxWithheldCount) {
         return new Settings(
                 drainNs,
                 coalesceNs,
@@ -48,7 +42,6 @@ public record Settings(
                 busyUpdateCount,
                 maxStartsPerStep,
                 entriesPerFlow,
-                minFlowCount,
-                maxWithheldCount);
+                minFlowCount);
     }
 }

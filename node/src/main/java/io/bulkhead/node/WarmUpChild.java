@@ -15,6 +15,7 @@ import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.PlanReport;
+import io.bulkhead.protocol.PlannedEntry;
 import io.bulkhead.protocol.PlannedIngress;
 import io.bulkhead.protocol.PlannedPath;
 import io.bulkhead.protocol.Probe;
@@ -29,6 +30,7 @@ import io.bulkhead.routing.InteriorRouter;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.LegOffer;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +51,7 @@ final class WarmUpChild implements Connection<ParentMessage> {
     /** With the whole rates, a fifth of the flows would be refused, and their retries would take most of the time. */
     private static final int RESERVATION_DIVISOR = 2;
 
-    private record Plan(List<Integer> failedPorts, Map<Integer, PlannedIngress> ingressesBySlot) {}
+    private record Plan(List<Integer> failedPorts, Map<Integer, PlannedEntry> entriesBySlot) {}
 
     private final DomainInventory inventory;
     private final InteriorRouter router;
@@ -200,12 +202,22 @@ final class WarmUpChild implements Connection<ParentMessage> {
                     .setPlan(command.getPlan())
                     .setState(command.getFailedPortsCount() == 0 ? PlanReport.State.NO_PART : PlanReport.State.INTACT);
         }
-        Map<Integer, PlannedIngress> ingresses = Objects.requireNonNull(plans.get(command.getPlan())).ingressesBySlot;
-        command.getIngressesList().forEach(ingress -> ingresses.put(ingress.getSlot(), ingress));
+        Map<Integer, PlannedEntry> entries = Objects.requireNonNull(plans.get(command.getPlan())).entriesBySlot;
+        command.getEntriesList().forEach(entry -> entries.put(entry.getSlot(), entry));
         if (command.hasActivate()) {
-            report.addPlansBuilder().setPlan(command.getPlan()).setReady(Ready.getDefaultInstance());
+            Ready.Builder ready = report.addPlansBuilder()
+                    .setPlan(command.getPlan())
+                    .getReadyBuilder()
+                    .setAdmittedSlots(command.getActivate().getSlots())
+                    .setOtherFreeKbps(Integer.MAX_VALUE);
+            entries.keySet().stream()
+                    .filter(slot -> slot % FAILURE_RATIO == 0)
+                    .forEach(slot -> ready.addTightSlots(slot).addFreeKbps(slot));
         }
-        command.getGoSlotsList().forEach(slot -> commitEntry(Objects.requireNonNull(ingresses.get(slot))));
+        BitSet.valueOf(command.getGoSlots().asReadOnlyByteBuffer()).stream()
+                .forEach(slot -> entries.getOrDefault(slot, PlannedEntry.getDefaultInstance())
+                        .getIngressesList()
+                        .forEach(this::commitEntry));
         if (command.getCloses()) {
             plans.remove(command.getPlan());
         }

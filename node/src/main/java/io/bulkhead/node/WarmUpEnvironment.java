@@ -20,8 +20,8 @@ import java.util.random.RandomGenerator;
 
 /** The environment of a warm-up: a manual clock, a queue of events, and a store in memory. */
 final class WarmUpEnvironment implements Environment, LeaderLog, StoreContents, Executor {
-    /** Each cut activates one plan, so a small budget suffices. Like a large plan, it withholds no entry. */
-    private static final Settings SETTINGS = Settings.DEFAULTS.withPlans(1, Settings.DEFAULTS.minPlannedFlowCount(), 0);
+    /** Each cut activates one plan, so a small budget suffices. */
+    private static final Settings SETTINGS = Settings.DEFAULTS.withPlans(1, Settings.DEFAULTS.minPlannedFlowCount());
 
     private final Queue<Runnable> events = new ArrayDeque<>();
     private final Int2ObjectMap<Long2ObjectMap<ByteString>> tables = new Int2ObjectOpenHashMap<>();

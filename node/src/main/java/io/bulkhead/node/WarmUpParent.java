@@ -193,7 +193,7 @@ final class WarmUpParent implements Connection<ChildMessage> {
         SideRequest side = reserves.get(flowKey).getRequest().getSides(0);
         if (Terminal.isEndpoint(side.getTerminals(0)) && plan != null) {
             IngressStatus status = statuses.getOrDefault(flowKey, IngressStatus.getDefaultInstance());
-            outbox.addPlans(plan.addEntry(status, legs.get(0).getId(), nextLabel++));
+            outbox.addPlans(plan.addIngressEntry(flowKey, status, legs.get(0).getId(), nextLabel++));
         } else if (Terminal.isEndpoint(side.getTerminals(0))) {
             Ingress.Builder ingress = createIngress(flowKey, "");
             for (HeldLeg leg : legs) {
@@ -216,7 +216,12 @@ final class WarmUpParent implements Connection<ChildMessage> {
                     .setIsDormant(plan != null)
                     .build();
             hops.add(hop);
-            outbox.addHops(hop).addReleasedHolds(flowKey);
+            outbox.addHops(hop);
+            if (plan == null) {
+                outbox.addReleasedHolds(flowKey);
+            } else {
+                outbox.addPlans(plan.addHopEntry(flowKey, hop));
+            }
         }
     }
 

@@ -1,21 +1,24 @@
 package io.bulkhead.node;
 
+import com.google.protobuf.ByteString;
 import io.bulkhead.protocol.Activate;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.PlanCommand;
+import io.bulkhead.protocol.PlannedEntry;
 import io.bulkhead.protocol.PlannedIngress;
 import io.bulkhead.protocol.PlannedPath;
 import io.bulkhead.protocol.Risk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
 import java.util.List;
 
 /** The commands of one contingency plan of {@link WarmUpParent}. Each entry replaces its flow's active path. */
 final class WarmUpPlan {
     private final long id;
-    private final IntList slots = new IntArrayList();
+    private final BitSet slots = new BitSet();
     private final IntList failedLabels = new IntArrayList();
 
     WarmUpPlan(long id) {
@@ -30,9 +33,9 @@ final class WarmUpPlan {
         return createCommand().setRisk(Risk.newBuilder().setSharedSrlg(srlg)).addFailedPorts(port);
     }
 
-    PlanCommand.Builder addEntry(IngressStatus status, long legId, int label) {
+    PlanCommand.Builder addIngressEntry(int flowKey, IngressStatus status, long legId, int label) {
         PlannedIngress.Builder ingress = PlannedIngress.newBuilder()
-                .setSlot(slots.size())
+                .setSlot(flowKey)
                 .setFlowKey(status.getFlowKey())
                 .setEpoch(status.getEpoch() + 1)
                 .setRevision(status.getRevision())
@@ -40,31 +43,46 @@ final class WarmUpPlan {
                         .setVersion(label)
                         .setFirstLegId(legId)
                         .setRouteLabel(label));
-        slots.add(slots.size());
         if (status.getPathsCount() > 0) {
             failedLabels.add(status.getPaths(0).getRouteLabel());
         }
         if (status.getPathsCount() > 1) {
             ingress.setSurvivingVersion(status.getPaths(1).getVersion()).setKeepsSurvivor(label % 4 != 0);
         }
-        return createCommand().addIngresses(ingress).addLegIds(legId).addLegChangesKbps(WarmUpParent.BANDWIDTH_KBPS);
+        return addEntry(flowKey, PlannedEntry.newBuilder().addIngresses(ingress))
+                .addLegIds(legId)
+                .addLegChangesKbps(-WarmUpParent.BANDWIDTH_KBPS);
     }
 
-    /** Raises the dormant {@code hops}, and shuts or lowers the others. */
+    PlanCommand.Builder addHopEntry(int flowKey, Hop hop) {
+        return addEntry(
+                flowKey,
+                PlannedEntry.newBuilder().addRouteLabels(hop.getRouteLabel()).addEntryPorts(hop.getEntryPort()));
+    }
+
+    private PlanCommand.Builder addEntry(int flowKey, PlannedEntry.Builder entry) {
+        slots.set(flowKey);
+        return createCommand().addEntries(entry.setHoldKey(flowKey).setSlot(flowKey));
+    }
+
+    /** Activates every entry, and shuts or lowers those of {@code hops} that are not dormant. */
     void addActivation(Commands.Builder commands, List<Hop> hops) {
-        Activate.Builder activate = Activate.newBuilder().addAllSlots(slots);
+        Activate.Builder activate = Activate.newBuilder()
+                .setSlots(ByteString.copyFrom(slots.toByteArray()))
+                .setTightKbps(id % 2 * Integer.MAX_VALUE);
         for (Hop hop : hops) {
-            boolean isShut = !hop.getIsDormant() && hop.getRouteLabel() % 4 != 0;
-            activate.addRouteLabels(isShut ? -hop.getRouteLabel() : hop.getRouteLabel())
-                    .addEntryPorts(hop.getEntryPort())
-                    .addChangesKbps(hop.getIsDormant() ? hop.getRateKbps() : -hop.getRateKbps())
-                    .addFullPorts(hop.getEntryPort())
-                    .addExcessKbps(2 * hop.getRateKbps());
+            if (!hop.getIsDormant()) {
+                activate.addRouteLabels(hop.getRouteLabel() % 4 == 0 ? hop.getRouteLabel() : -hop.getRouteLabel())
+                        .addEntryPorts(hop.getEntryPort())
+                        .addDecreasesKbps(hop.getRateKbps())
+                        .addFullPorts(hop.getEntryPort())
+                        .addExcessKbps(2 * hop.getRateKbps());
+            }
         }
         commands.addAllFailedRoutes(failedLabels).addPlans(createCommand().setActivate(activate));
     }
 
     PlanCommand.Builder createGo() {
-        return createCommand().addAllGoSlots(slots);
+        return createCommand().setGoSlots(ByteString.copyFrom(slots.toByteArray()));
     }
 }

@@ -76,7 +76,11 @@ public final class CapacityLedger {
 
     /** Runs {@code search}, on any router with this ledger, with what a flow of {@code rank} may displace counted as free. */
     public <T> T runByRank(int rank, Supplier<T> search) {
-        long[] extraKbps = getRevocableKbps(rank);
+        return runWithExtra(getRevocableKbps(rank), search);
+    }
+
+    /** Runs {@code search}, on any router with this ledger, as if each directed link had {@code extraKbps} more. */
+    public <T> T runWithExtra(long[] extraKbps, Supplier<T> search) {
         addResiduals(extraKbps, 1);
         try {
             return search.get();

@@ -44,8 +44,7 @@ final class RandomConditions {
                 drawCount(defaults.busyUpdateCount()),
                 drawCount(defaults.maxStartsPerStep()),
                 Settings.DEFAULTS.planEntriesPerFlow(),
-                1,
-                defaults.maxWithheldEntryCount());
+                1);
     }
 
     private DomainSettings drawDomainSettings() {

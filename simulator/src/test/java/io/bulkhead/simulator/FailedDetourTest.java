@@ -23,7 +23,6 @@ class FailedDetourTest {
     private FlowSpec critical;
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void groupMemberWhoseDetourFailsTooPrecedesLowerPriorities() {
         installFlows(PLAN_ENTRIES_PER_FLOW, true);
 

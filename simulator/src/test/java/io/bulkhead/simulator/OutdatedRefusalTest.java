@@ -11,7 +11,6 @@ import io.bulkhead.protocol.Element;
 import io.bulkhead.simulator.OperationsClient.Target;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The plan for the SRLG "duct" refuses a flow of priority 7 while f-c is out of service, and fills c with priority 1. */
 class OutdatedRefusalTest {
@@ -31,7 +30,6 @@ class OutdatedRefusalTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowWhoseDetourWasUndrainedPrecedesLowerPriorities() {
         OperationsClient client = new OperationsClient(fixture.simulation);
         Target detour = new Target(Element.Kind.LINK, fixture.getLinkId("f-c"), null);
@@ -45,7 +43,6 @@ class OutdatedRefusalTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowWhoseDetourWasRepairedPrecedesLowerPriorities() {
         fixture.cutLinks("f-c");
         installCriticalFlow();
@@ -57,7 +54,6 @@ class OutdatedRefusalTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowWhoseDetourWasRepairedBesideAFlappingLinkPrecedesLowerPriorities() {
         fixture.cutLinks("f-c");
         flapInteriorLink();

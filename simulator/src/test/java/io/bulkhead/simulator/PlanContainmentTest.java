@@ -1,6 +1,5 @@
 package io.bulkhead.simulator;
 
-import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.PlanReport;
+import io.bulkhead.protocol.Ready;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.allocation.ReserveReader;
@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain x lies about contingency plans. */
 class PlanContainmentTest {
@@ -73,6 +72,27 @@ class PlanContainmentTest {
         return ids;
     }
 
+    /** Admits nothing, and claims that no entry has free bandwidth. */
+    private static void rejectAllEntries(Ready.Builder ready) {
+        ready.clear().setOtherFreeKbps(0);
+        IntStream.range(0, 500).forEach(slot -> ready.addTightSlots(slot).addFreeKbps(0));
+    }
+
+    /** Has {@code liar} report the hold of each entry as lost. */
+    static void loseAllHolds(Script liar) {
+        liar.commandFilter = commands -> {
+            Report.Builder report = Report.newBuilder();
+            for (PlanCommand command : commands.getPlansList()) {
+                command.getEntriesList()
+                        .forEach(entry -> report.addPlansBuilder()
+                                .setPlan(command.getPlan())
+                                .addLostHolds(entry.getHoldKey()));
+            }
+            liar.sendReport(report);
+            return commands;
+        };
+    }
+
     private static void reportFailure(Script liar, long planId) {
         liar.sendReport(Report.newBuilder()
                 .addPlans(PlanReport.newBuilder().setPlan(planId).setState(PlanReport.State.FAILED)));
@@ -83,10 +103,9 @@ class PlanContainmentTest {
         ChainFixture fixture = createFixture(3, DETOURS);
         FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 0);
         FlowSpec other = fixture.putFlow(fixture.createFlow("a", "f"), 5_000);
-        int label = fixture.getRouteLabel(other);
         editPlanReports(fixture.liar.getScript("x"), report -> {
             if (report.hasReady()) {
-                IntStream.range(label - 500, label + 500).forEach(report.getReadyBuilder()::addRejectedLabels);
+                rejectAllEntries(report.getReadyBuilder());
             }
         });
 
@@ -97,28 +116,26 @@ class PlanContainmentTest {
         assertThat(List.of(bystander, other)).allMatch(fixture::isForwarding);
     }
 
+    /** A plan has one entry for each flow, so a domain on it can have the flow negotiated. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void flowThatCrossesALiarIsReroutedByAPlanAlthoughTheLiarRejectsItsEntry() {
-        checkState(countPlanCommitsAfterCut(false) == 1);
-
-        assertThat(countPlanCommitsAfterCut(true)).as("the commits from a plan").isOne();
+    void flowWhoseEntryALiarRejectsIsReroutedWithinOneDeadline() {
+        assertThat(countPlanCommitsAfterCut(false)).isOne();
+        assertThat(countPlanCommitsAfterCut(true)).isZero();
     }
 
     /** The flow's plan entry crosses x, and a path through c avoids x. */
     private static long countPlanCommitsAfterCut(boolean rejectsEntry) {
         ChainFixture fixture = createFixture(3, DETOURS);
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "f"), 5_000);
-        int label = fixture.getRouteLabel(flow);
         editPlanReports(fixture.liar.getScript("x"), report -> {
             if (rejectsEntry && report.hasReady()) {
-                IntStream.range(label - 500, label + 500).forEach(report.getReadyBuilder()::addRejectedLabels);
+                rejectAllEntries(report.getReadyBuilder());
             }
         });
 
         fixture.cutLink("a-b");
         fixture.runForMs(MAX_REROUTE_MS);
-        checkState(fixture.isForwarding(flow));
+        assertThat(fixture.isForwarding(flow)).isTrue();
         return fixture.getParentMetric("bulkhead_plan_commits_total");
     }
 
@@ -384,19 +401,7 @@ class PlanContainmentTest {
     @ValueSource(booleans = {false, true})
     void invalidatingEveryEntryCausesLimitedNegotiations(boolean isSource) {
         ChainFixture fixture = isSource ? createFixture(1, "200 x b f", "400 x c f") : createFixture(1, DETOURS);
-        Script liar = fixture.liar.getScript("x");
-        liar.commandFilter = commands -> {
-            Report.Builder report = Report.newBuilder();
-            commands.getHopsList().forEach(hop -> report.addUnusableRoutes(hop.getRouteLabel()));
-            for (PlanCommand command : commands.getPlansList()) {
-                command.getIngressesList()
-                        .forEach(ingress -> report.addPlansBuilder()
-                                .setPlan(command.getPlan())
-                                .addInvalidSlots(ingress.getSlot()));
-            }
-            liar.sendReport(report);
-            return commands;
-        };
+        loseAllHolds(fixture.liar.getScript("x"));
 
         fixture.putFlow(fixture.createFlow(isSource ? "x" : "a", "f"), 20_000);
 

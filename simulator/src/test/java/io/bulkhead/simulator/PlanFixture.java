@@ -108,7 +108,7 @@ final class PlanFixture implements DomainWrapper {
         }
         for (PlanCommand command : message.getCommands().getPlansList()) {
             runActionIf(command.hasActivate(), Step.ACTIVATE);
-            runActionIf(command.getGoSlotsCount() > 0, Step.GO);
+            runActionIf(!command.getGoSlots().isEmpty(), Step.GO);
             runActionIf(command.getCloses(), Step.CLOSE);
         }
         pingCount += message.getCommands().getCounterRequest().getPingsSwitches() ? 1 : 0;

@@ -21,7 +21,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shortest detour of a plan has a slow interior link, in the source domain or in a transit domain. */
 class PlanImpairedLinkTest {
@@ -54,7 +53,6 @@ class PlanImpairedLinkTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void planLeavesAnImpairedLinkOnceItsBypassReturns() {
         startSimulation(false, WIDE_KBPS);
         simulation.fabric().setLinkCut(bypassLinkId, true, MILLISECOND_NS);

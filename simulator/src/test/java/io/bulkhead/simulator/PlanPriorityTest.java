@@ -14,14 +14,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flows of priority 1 fill a plan's only detour, which a more urgent flow must get after the cut. */
 class PlanPriorityTest {
     private static final int FLOW_KBPS = 50;
     private static final int SMALL_FLOW_COUNT = 60;
 
-    /** More than an activation withholds, so the plan itself must have room for the urgent flows. */
     private static final int LARGE_FLOW_COUNT = 1_100;
 
     private PlanFixture fixture;
@@ -73,11 +71,20 @@ class PlanPriorityTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowThatIsInstalledJustBeforeTheCutPrecedesALargePlan() {
         fillDetour(LARGE_FLOW_COUNT);
 
         cutAndAssertInstalled(installCriticalFlow(0), LARGE_FLOW_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 150})
+    void flowThatIsInstalledJustBeforeTheCutPrecedesLowerPrioritiesOnABoundaryLink(int delayMs) {
+        fillDetour(SMALL_FLOW_COUNT, WIDE_KBPS, SMALL_FLOW_COUNT * FLOW_KBPS);
+
+        cutAndAssertInstalled(installCriticalFlow(delayMs), SMALL_FLOW_COUNT);
+
+        assertThat(fixture.getParentMetric("plan_commits_total")).isGreaterThanOrEqualTo(SMALL_FLOW_COUNT - 1);
     }
 
     @Test
@@ -94,7 +101,6 @@ class PlanPriorityTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void narrowFlowsThatJoinAFullPlanPrecedeAWiderFlowOfTheirPriority() {
         List<FlowSpec> narrowFlows = cutWithWideAndNarrowFlows(true);
 
@@ -134,7 +140,11 @@ class PlanPriorityTest {
 
     /** The link inside c has room for exactly {@code flowCount} flows. */
     private void fillDetour(int flowCount) {
-        fixture = new PlanFixture(1, flowCount * FLOW_KBPS, WIDE_KBPS, 20);
+        fillDetour(flowCount, flowCount * FLOW_KBPS, WIDE_KBPS);
+    }
+
+    private void fillDetour(int flowCount, int interiorKbps, int boundaryKbps) {
+        fixture = new PlanFixture(1, interiorKbps, boundaryKbps, 20);
         fixture.simulation.checker().setPacketInterval(SECOND_NS);
         fixture.cutLinks("d-e");
         addFlows(flowCount, 1);

@@ -16,14 +16,12 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain x harms a flow that has no path in it, by way of a contingency plan. Each test first runs without the lie. */
 class PlanWeaknessTest {
     private static final int BYSTANDER_COUNT = 10;
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void planThatReplacesBothPathsInterruptsNoSurvivingOne() {
         checkState(measureOutageMs(false) < 100);
 
@@ -58,7 +56,6 @@ class PlanWeaknessTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void falseInteriorRisksTakeNoBudgetOfOtherPlans() {
         checkState(countPlannedReroutes(false) == 1);
 
@@ -83,7 +80,6 @@ class PlanWeaknessTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void invalidatedEntryOfAnUrgentFlowWithholdsNoEntryOfABystander() {
         checkState(countActivatedEntries(false, 7) == BYSTANDER_COUNT + 1);
         checkState(countActivatedEntries(true, 0) >= BYSTANDER_COUNT);
@@ -95,13 +91,7 @@ class PlanWeaknessTest {
     private static long countActivatedEntries(boolean isLying, int priority) {
         ChainFixture fixture = createFixture(3, "200/1000000/duct a b", "200 b e", "200 b f", "400 a c e", "400 a x f");
         if (isLying) {
-            ScriptedLiar.Script liar = fixture.liar.getScript("x");
-            liar.commandFilter = commands -> {
-                Report.Builder report = Report.newBuilder();
-                commands.getHopsList().forEach(hop -> report.addUnusableRoutes(hop.getRouteLabel()));
-                liar.sendReport(report);
-                return commands;
-            };
+            PlanContainmentTest.loseAllHolds(fixture.liar.getScript("x"));
         }
         List<FlowSpec> bystanders = IntStream.range(0, BYSTANDER_COUNT)
                 .mapToObj(index -> fixture.putFlow(createFlow(fixture, "a", "e").setPriority(0), 0))

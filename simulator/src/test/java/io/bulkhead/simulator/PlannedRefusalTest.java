@@ -19,32 +19,27 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A plan refuses only the flows that a negotiation after the cut would refuse. */
 class PlannedRefusalTest {
     private static final int FLOW_COUNT_PER_KIND = 60;
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void survivorIsChargedOnceOnABoundaryLink() {
         assertOnlyTrueRefusals(false, false);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void survivorIsChargedOnceOnABoundaryLinkInBothDirections() {
         assertOnlyTrueRefusals(false, true);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void survivorIsChargedOnceOnAnInteriorLink() {
         assertOnlyTrueRefusals(true, false);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void survivorIsChargedOnceOnAnInteriorLinkInBothDirections() {
         assertOnlyTrueRefusals(true, true);
     }

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class RandomScenarioTest {
@@ -68,7 +67,6 @@ class RandomScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void deletedFlowLeavesNoShutEntry() {
         assertThat(RandomScenario.run(88_100_433, new RunOptions(Profile.FULL, ParentMode.MODEL, 2), null)
                         .failure())

@@ -32,7 +32,7 @@ class RefusalRetryTest {
     private static final int BANDWIDTH_KBPS = 100_000;
 
     private static final Conditions ALWAYS_BUSY = Conditions.FAST.withSettings(
-            new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 0, 4_096, 0, 50, 1_024));
+            new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 0, 4_096, 0, 50));
 
     @ParameterizedTest
     @CsvSource({"false, costs", "true, costs", "false, tokens", "true, tokens"})

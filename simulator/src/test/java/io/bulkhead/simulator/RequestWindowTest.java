@@ -32,8 +32,7 @@ class RequestWindowTest {
                 1,
                 defaults.maxStartsPerStep(),
                 0,
-                defaults.minPlannedFlowCount(),
-                defaults.maxWithheldEntryCount());
+                defaults.minPlannedFlowCount());
     }
 
     private List<FlowSpec> putFlows(int count, String source, String destination) {

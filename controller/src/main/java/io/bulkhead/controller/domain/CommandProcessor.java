@@ -79,6 +79,7 @@ final class CommandProcessor {
             if (granter.isFinished()) {
                 granter = null;
                 session.getQueuedCommands().remove();
+                commands.getPlansList().forEach(command -> plans.applyActivation(command, nowNs));
                 measurements.applyCommands(commands);
                 commands.getInspectionsList().forEach(this::answerInspection);
                 scheduleAcknowledgement(session, commands);
@@ -131,6 +132,7 @@ final class CommandProcessor {
         }
         for (int index = 0; index < commands.getReleasedHoldsCount(); index++) {
             context.holds.release(commands.getReleasedHolds(index));
+            plans.releaseHold(commands.getReleasedHolds(index));
         }
         for (int index = 0; index < commands.getPreparedHoldsCount(); index++) {
             context.holds.markPrepared(commands.getPreparedHolds(index));

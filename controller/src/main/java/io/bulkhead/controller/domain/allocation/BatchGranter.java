@@ -64,7 +64,7 @@ public final class BatchGranter {
         IngressFlow reverse = row.getShape().getBidirectional() ? flows.findFlow(options.getReverseFlowKey()) : null;
         LegAnswer answer = options.getPlan() == 0
                 ? holds.holdOffer(row, context.admission.addCondition(row, findOffer(row, flow, reverse)))
-                : holds.reserveForPlan(row, plans.findPlan(options.getPlan()));
+                : plans.reserve(row);
         if (options.getDryRun()) {
             holds.releaseDirections(row);
         }

@@ -1,7 +1,6 @@
 package io.bulkhead.controller.domain.allocation;
 
 import io.bulkhead.controller.domain.ingress.IngressFlow;
-import io.bulkhead.routing.CapacityLedger;
 import io.bulkhead.routing.Leg;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +17,6 @@ final class Hold {
     /** Set if this domain routes the flow, and so may end the hold by itself. */
     @Nullable
     IngressFlow localFlow;
-
-    /** The ledger of a plan, or null for the real one. */
-    @Nullable
-    CapacityLedger overlay;
 
     /** It fitted only with the credit for a path that it is to replace. */
     boolean isOverbooked;

@@ -2,7 +2,6 @@ package io.bulkhead.controller.domain.allocation;
 
 import com.google.common.primitives.Ints;
 import io.bulkhead.controller.domain.ingress.IngressFlow;
-import io.bulkhead.controller.domain.plan.PlanPart;
 import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.controller.domain.state.LegTable;
 import io.bulkhead.controller.domain.state.UpdatePipeline;
@@ -10,7 +9,6 @@ import io.bulkhead.protocol.CostCorrection;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.allocation.ReserveRow;
-import io.bulkhead.routing.CapacityLedger;
 import io.bulkhead.routing.Credits;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.LegOffer;
@@ -84,39 +82,6 @@ public final class HoldTable {
         return offer.answer();
     }
 
-    /** Replaces the flow's hold, in the overlay of a plan. */
-    LegAnswer reserveForPlan(ReserveRow reserve, @Nullable PlanPart plan) {
-        releaseDirections(reserve);
-        if (plan == null) {
-            return createRejection(false).answer();
-        }
-        Credits credits = Credits.resolveCredits(reserve.getShape(), null, null, plan::findLeg);
-        LegOffer offer = plan.runSearch(
-                router -> router.answerRequest(reserve, credits, plan::findLeg),
-                result -> reserve.template().getAvoidsFaultyLinks() || isComplete(result));
-        for (Leg leg : offer.legs()) {
-            if (!plan.isWhatIf && !admission.hasRoomForPlans(leg)) {
-                return LegAnswer.newBuilder()
-                        .setCorrection(CostCorrection.newBuilder().setInconclusive(true))
-                        .build();
-            }
-        }
-        int bandwidthKbps = reserve.bandwidthKbps();
-        addOverlayHold(plan, reserve.flowKey(), offer.legs(), bandwidthKbps);
-        addOverlayHold(plan, reserve.template().getReverseFlowKey(), offer.reverseLegs(), bandwidthKbps);
-        return offer.answer();
-    }
-
-    private void addOverlayHold(PlanPart plan, long flowKey, List<Leg> legs, long bandwidthKbps) {
-        if (!legs.isEmpty()) {
-            CapacityLedger ledger = plan.getLedger();
-            legs.forEach(leg -> ledger.reserve(leg, bandwidthKbps));
-            Hold hold = new Hold(flowKey, legs, bandwidthKbps, Ranks.COUNT);
-            hold.overlay = ledger;
-            putHold(hold, !plan.isWhatIf);
-        }
-    }
-
     private void addHold(long flowKey, List<Leg> legs, ReserveRow reserve, LegAnswer answer) {
         Hold hold = new Hold(
                 flowKey, legs, reserve.bandwidthKbps(), Ints.constrainToRange(reserve.rank(), 0, Ranks.COUNT - 1));
@@ -128,10 +93,6 @@ public final class HoldTable {
         if (reserve.isReal()) {
             revocable.addHold(hold);
         }
-        putHold(hold, true);
-    }
-
-    private void putHold(Hold hold, boolean installsSegments) {
         holds.put(hold.flowKey, hold);
         for (Leg leg : hold.legs) {
             if (hold.isOverbooked) {
@@ -139,9 +100,7 @@ public final class HoldTable {
             }
             if (holdCounts.addTo(leg.getId(), 1) == 0) {
                 heldLegs.put(leg.getId(), leg);
-                if (installsSegments) {
-                    scheduleSegments(leg);
-                }
+                scheduleSegments(leg);
             }
         }
     }
@@ -247,11 +206,7 @@ public final class HoldTable {
         }
         revocable.removeHold(hold);
         for (Leg leg : hold.legs) {
-            if (hold.overlay == null) {
-                interior.release(leg, hold.bandwidthKbps);
-            } else {
-                hold.overlay.release(leg, hold.bandwidthKbps);
-            }
+            interior.release(leg, hold.bandwidthKbps);
             if (hold.isOverbooked && overbookedHoldCounts.addTo(leg.getId(), -1) == 1) {
                 overbookedHoldCounts.remove(leg.getId());
             }

@@ -1,10 +1,12 @@
 package io.bulkhead.controller.domain.plan;
 
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import io.bulkhead.controller.domain.ingress.FlowPath;
 import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.controller.domain.state.LegTable;
+import io.bulkhead.controller.domain.state.RouteTable;
 import io.bulkhead.controller.domain.state.UpdatePipeline;
 import io.bulkhead.controller.domain.transit.HopTable;
 import io.bulkhead.openflow.DataPlane;
@@ -16,18 +18,26 @@ import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
- * Admits the hop changes of one Activate against the real ledger. The decreases count as free at once, but only those whose
+ * Admits the entries of one Activate against the real ledger. The decreases count as free at once, but only those whose
  * capacity is needed go to the switches before Ready.
  */
 final class HopActivation {
+    private final Activate activate;
+    private final RouteTable routes;
     private final Interior interior;
     private final UpdatePipeline pipeline;
     private final DataPlane dataPlane;
@@ -48,18 +58,21 @@ final class HopActivation {
     /** By directed link, once all is admitted: how much of the broken paths must still be taken off it. */
     private final long[] excessKbps;
 
-    private final List<HopTable.InstalledHop> loweredHops = new ArrayList<>();
-    private final LongArrayList loweredRatesKbps = new LongArrayList();
+    /** Of the admitted entries. Only a usable hop is a key. */
+    private final Object2LongLinkedOpenHashMap<HopTable.InstalledHop> increasesKbps =
+            new Object2LongLinkedOpenHashMap<>();
 
-    /** What the parent counts as freed by each of {@link #loweredHops}. */
-    private final LongArrayList freedKbps = new LongArrayList();
+    /** What the parent counts as freed on each hop. */
+    private final Object2LongMap<HopTable.InstalledHop> decreasesKbps = new Object2LongLinkedOpenHashMap<>();
 
-    HopActivation(
-            DomainContext context,
-            HopTable hops,
-            Collection<FlowPath> withdrawnPaths,
-            Activate activate,
-            Ready.Builder ready) {
+    private final Set<HopTable.InstalledHop> shutHops = new ObjectOpenHashSet<>();
+
+    /** The hops that were admitted on the capacity of the paths that they replace. */
+    private final List<HopTable.InstalledHop> sharingHops = new ArrayList<>();
+
+    HopActivation(DomainContext context, HopTable hops, Collection<FlowPath> withdrawnPaths, Activate activate) {
+        this.activate = activate;
+        routes = context.routes;
         this.withdrawnPaths = withdrawnPaths;
         this.hops = hops;
         interior = context.interior;
@@ -77,35 +90,21 @@ final class HopActivation {
                 addToLinks(pendingKbps, path.getLeg(), -path.bandwidthKbps);
             }
         }
-        int count =
-                Ints.min(activate.getRouteLabelsCount(), activate.getEntryPortsCount(), activate.getChangesKbpsCount());
+        int count = Ints.min(
+                activate.getRouteLabelsCount(), activate.getEntryPortsCount(), activate.getDecreasesKbpsCount());
         for (int index = 0; index < count; index++) {
             int label = activate.getRouteLabels(index);
-            if (label < 0 || activate.getChangesKbps(index) < 0) {
-                addDecrease(
-                        hops.findHop(Math.abs(label), activate.getEntryPorts(index)),
-                        label < 0,
-                        activate.getChangesKbps(index));
+            HopTable.InstalledHop hop = hops.findHop(Math.abs(label), activate.getEntryPorts(index));
+            if (hop != null && checkFirstSwitch(hop.getLeg()) && !decreasesKbps.containsKey(hop)) {
+                // A hop that is not shut keeps the least rate.
+                long maxDecreaseKbps = Math.max(0, hop.getReservedKbps() - (label < 0 ? 0 : 1));
+                long decreaseKbps = Math.min(activate.getDecreasesKbps(index), maxDecreaseKbps);
+                decreasesKbps.put(hop, decreaseKbps);
+                addToLinks(pendingKbps, hop.getLeg(), label < 0 ? maxDecreaseKbps : decreaseKbps);
+                if (label < 0) {
+                    shutHops.add(hop);
+                }
             }
-        }
-        for (int index = 0; index < count; index++) {
-            int label = activate.getRouteLabels(index);
-            if (label > 0
-                    && !admitHop(
-                            hops.findHop(label, activate.getEntryPorts(index)),
-                            Math.max(0, activate.getChangesKbps(index)))) {
-                ready.addRejectedLabels(label);
-            }
-        }
-    }
-
-    private void addDecrease(HopTable.@Nullable InstalledHop hop, boolean isShut, long changeKbps) {
-        if (hop != null && checkFirstSwitch(hop.getLeg())) {
-            long rateKbps = isShut ? 0 : Math.max(1, hop.getReservedKbps() + changeKbps);
-            loweredHops.add(hop);
-            loweredRatesKbps.add(rateKbps);
-            freedKbps.add(Math.min(-changeKbps, hop.getReservedKbps() - rateKbps));
-            addToLinks(pendingKbps, hop.getLeg(), hop.getReservedKbps() - rateKbps);
         }
     }
 
@@ -118,27 +117,103 @@ final class HopActivation {
         return isReady;
     }
 
-    private boolean admitHop(HopTable.@Nullable InstalledHop hop, long increaseKbps) {
-        if (hop == null
-                || !hop.isLogged
-                || hop.route.isFailed()
-                || interior.network.isPortDown(hop.entryPort)
-                || !canAdmit(hop.installedLeg, increaseKbps)) {
-            return false;
+    /**
+     * Admits the entries that Activate names, by rank, and reserves their first legs. They leave the capacity of more urgent
+     * holds that are still being negotiated or verified.
+     */
+    List<PlanHold> admitEntries(PlanLedger plan, Predicate<PlanHold.Start> isApplicable, Ready.Builder ready) {
+        BitSet slots = BitSet.valueOf(activate.getSlots().asReadOnlyByteBuffer());
+        BitSet unverifiedSlots = BitSet.valueOf(activate.getUnverifiedSlots().asReadOnlyByteBuffer());
+        BitSet admittedSlots = new BitSet(slots.length());
+        List<PlanHold> admitted = new ArrayList<>();
+        long[] residualsKbps = new long[pendingKbps.length];
+        Arrays.setAll(residualsKbps, link -> ledger.getResidualKbps(link) + pendingKbps[link]);
+        long otherFreeKbps = Long.MAX_VALUE;
+        Deque<PlanHold> candidates = new ArrayDeque<>();
+        plan.candidates.forEach(candidates::add);
+        for (PlanHold entry : plan.entries.listPrefetchedHolds()) {
+            while (!candidates.isEmpty() && candidates.getFirst().getOrder() < entry.getOrder()) {
+                subtractHold(candidates.removeFirst(), residualsKbps);
+            }
+            if (!slots.get(entry.slot)) {
+                continue;
+            }
+            if (!isUsable(entry, isApplicable)) {
+                if (unverifiedSlots.get(entry.slot)) {
+                    subtractHold(entry, residualsKbps);
+                } else {
+                    ready.addUnusableSlots(entry.slot);
+                }
+                continue;
+            }
+            long freeKbps = Long.MAX_VALUE;
+            for (int link : entry.unsharedLinks) {
+                freeKbps = Math.min(freeKbps, residualsKbps[link] - entry.getBandwidthKbps());
+            }
+            if (freeKbps < 0) {
+                continue;
+            }
+            if (freeKbps < activate.getTightKbps()) {
+                ready.addTightSlots(entry.slot).addFreeKbps(freeKbps);
+            } else {
+                otherFreeKbps = Math.min(otherFreeKbps, freeKbps);
+            }
+            admittedSlots.set(entry.slot);
+            admitted.add(entry);
+            subtractHold(entry, residualsKbps);
+            reserveEntry(entry);
         }
-        if (increaseKbps > 0) {
-            hops.activateRate(hop, hop.getReservedKbps() + increaseKbps);
-        }
-        return true;
+        ready.setAdmittedSlots(ByteString.copyFrom(admittedSlots.toByteArray())).setOtherFreeKbps(otherFreeKbps);
+        return admitted;
     }
 
-    boolean canAdmit(LegTable.InstalledLeg installed, long bandwidthKbps) {
-        Leg leg = installed.leg;
-        for (int index = 0; bandwidthKbps > 0 && index < leg.getLinkCount(); index++) {
-            if (ledger.getResidualKbps(leg.getLink(index)) + pendingKbps[leg.getLink(index)] < bandwidthKbps) {
-                return false;
+    private static void subtractHold(PlanHold hold, long[] residualsKbps) {
+        for (int link : hold.unsharedLinks) {
+            residualsKbps[link] -= hold.getBandwidthKbps();
+        }
+    }
+
+    private void reserveEntry(PlanHold entry) {
+        if (entry.sharesLinks()) {
+            sharingHops.addAll(entry.hops);
+        }
+        for (int index = 0; index < entry.hops.size(); index++) {
+            increasesKbps.addTo(entry.hops.get(index), entry.getBandwidthKbps());
+        }
+        for (int index = 0; index < entry.starts.size(); index++) {
+            for (LegTable.InstalledLeg installed : entry.starts.get(index).legs()) {
+                interior.reserve(installed.leg, entry.getBandwidthKbps());
             }
         }
+    }
+
+    private boolean isUsable(PlanHold entry, Predicate<PlanHold.Start> isApplicable) {
+        boolean isUsable = true;
+        for (int index = 0; isUsable && index < entry.hops.size(); index++) {
+            HopTable.InstalledHop hop = entry.hops.get(index);
+            isUsable = increasesKbps.containsKey(hop)
+                    || (hop.isUsable()
+                            && !shutHops.contains(hop)
+                            && !interior.network.isPortDown(hop.entryPort)
+                            && isUsable(hop.installedLeg));
+        }
+        for (int index = 0; isUsable && index < entry.starts.size(); index++) {
+            PlanHold.Start start = entry.starts.get(index);
+            isUsable = isApplicable.test(start)
+                    && !(entry.sharesLinks() && start.flow().paths.isEmpty());
+            for (int path = 0; isUsable && path < start.legs().size(); path++) {
+                LegTable.InstalledLeg installed = start.legs().get(path);
+                isUsable = isUsable(installed)
+                        && !(installed.leg.hasExitPort()
+                                && routes.isKnownFailed(
+                                        start.ingress().getPaths(path).getRouteLabel(), installed.leg));
+            }
+        }
+        return isUsable;
+    }
+
+    private boolean isUsable(LegTable.InstalledLeg installed) {
+        Leg leg = installed.leg;
         return !blockedPorts.contains(leg.getExitPort())
                 && pipeline.isConfirmed(installed.loggedBatch)
                 && !legs.hasRejectedSegment(installed)
@@ -148,8 +223,16 @@ final class HopActivation {
                                 && !interior.portLoads.hasStalePaths(leg.getExitPort())));
     }
 
-    /** Applies the needed decreases to the table, and returns the record of those and of the increases. */
+    /** Applies the increases and the needed decreases to the table, and returns their record. */
     Write applyChanges(long planId) {
+        increasesKbps.forEach((hop, increaseKbps) -> {
+            long changeKbps = increaseKbps - decreasesKbps.removeLong(hop);
+            if (changeKbps > 0) {
+                hops.activateRate(hop, hop.getReservedKbps() + changeKbps);
+            } else if (changeKbps < 0) {
+                decreasesKbps.put(hop, -changeKbps);
+            }
+        });
         Arrays.setAll(excessKbps, link -> -ledger.getResidualKbps(link));
         withdrawnPaths.forEach(path -> addToLinks(excessKbps, path.getLeg(), path.bandwidthKbps));
         for (FlowPath path : withdrawnPaths) {
@@ -161,13 +244,13 @@ final class HopActivation {
                 creditPath(path);
             }
         }
-        for (int index = 0; index < loweredHops.size(); index++) {
-            Leg leg = loweredHops.get(index).getLeg();
-            if (isNeeded(leg)) {
-                creditLeg(leg, freedKbps.getLong(index));
-                hops.activateRate(loweredHops.get(index), loweredRatesKbps.getLong(index));
+        decreasesKbps.forEach((hop, decreaseKbps) -> {
+            if (isNeeded(hop.getLeg())) {
+                creditLeg(hop.getLeg(), decreaseKbps);
+                hops.activateRate(hop, shutHops.contains(hop) ? 0 : Math.max(1, hop.getReservedKbps() - decreaseKbps));
             }
-        }
+        });
+        sharingHops.forEach(hops::detectOverbooking);
         return hops.createActivationWrite(planId);
     }
 

@@ -9,23 +9,20 @@ import io.bulkhead.controller.domain.ingress.IngressUpdater;
 import io.bulkhead.controller.domain.ingress.PathResources;
 import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.Interior;
-import io.bulkhead.controller.domain.state.LegTable;
 import io.bulkhead.controller.domain.state.StoreTables;
 import io.bulkhead.controller.domain.state.UpdatePipeline;
 import io.bulkhead.controller.domain.transit.HopTable;
 import io.bulkhead.protocol.Activate;
-import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.PlannedIngress;
 import io.bulkhead.protocol.Ready;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import io.bulkhead.routing.Leg;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -96,21 +93,13 @@ public final class PlanActivator {
     void activatePlan(PlanPart plan, Activate activate, Consumer<Ready> onReady) {
         // A new leader adopts switchovers anyway, so Ready need not wait for their switches.
         context.dataPlane.postponeGeneration();
-        List<PlanPart.Entry> admitted = new ArrayList<>(activate.getSlotsCount());
         Ready.Builder ready = Ready.newBuilder();
-        HopActivation hopChanges = new HopActivation(context, hops, resources.getWithdrawnPaths(), activate, ready);
-        StoredActivation.Builder record = StoredActivation.newBuilder();
+        HopActivation hopChanges = new HopActivation(context, hops, resources.getWithdrawnPaths(), activate);
         boolean isFree = activePlan == null && undecided.isEmpty();
-        for (int index = 0; index < activate.getSlotsCount(); index++) {
-            int slot = activate.getSlots(index);
-            PlanPart.Entry entry = isFree ? plan.entries.get(slot) : null;
-            if (entry != null && isApplicable(entry) && admitFirstLegs(entry, hopChanges)) {
-                admitted.add(entry);
-                record.addIngresses(entry.ingress());
-            } else {
-                ready.addRejectedSlots(slot);
-            }
-        }
+        List<PlanHold> admitted =
+                hopChanges.admitEntries(plan.getLedger(), start -> isFree && isApplicable(start), ready);
+        StoredActivation.Builder record = StoredActivation.newBuilder();
+        admitted.forEach(hold -> hold.starts.forEach(start -> record.addIngresses(start.ingress())));
         List<Write> writes = new ArrayList<>(List.of(hopChanges.applyChanges(plan.id)));
         if (record.getIngressesCount() > 0) {
             activePlan = plan;
@@ -122,11 +111,10 @@ public final class PlanActivator {
         Runnable onDone = () -> {
             if (--outstandingCount[0] == 0) {
                 // A switch that was lost meanwhile has confirmed nothing.
-                if (interior.network.getSwitchLossCount() != lossCount) {
-                    ready.addAllRejectedLabels(activate.getRouteLabelsList())
-                            .addAllRejectedSlots(activate.getSlotsList());
-                }
-                onReady.accept(ready.build());
+                onReady.accept(
+                        interior.network.getSwitchLossCount() == lossCount
+                                ? ready.build()
+                                : Ready.getDefaultInstance());
             }
         };
         List<FlowPath> neededPaths = hopChanges.selectNeededPaths();
@@ -142,11 +130,11 @@ public final class PlanActivator {
                     neededPaths.forEach(path -> flows.programEntries(path.flow, path.flow.programmedPaths));
                 },
                 onDone);
-        admitted.forEach(this::stagePaths);
+        admitted.forEach(hold -> hold.starts.forEach(this::stagePaths));
     }
 
-    /** The paths take over the reservations of {@link #admitFirstLegs}, while the log and the switches work. */
-    private void stagePaths(PlanPart.Entry entry) {
+    /** The paths take over the reservations of {@link HopActivation#admitEntries}, while the log and the switches work. */
+    private void stagePaths(PlanHold.Start entry) {
         activated.addFlow(entry.flow(), entry.ingress(), index -> entry.legs().get(index).leg);
         for (int index = 0; index < entry.legs().size(); index++) {
             interior.release(entry.legs().get(index).leg, entry.flow().getSpec().getBandwidthKbps());
@@ -167,7 +155,7 @@ public final class PlanActivator {
         return isComplete;
     }
 
-    private static boolean isApplicable(PlanPart.Entry entry) {
+    private static boolean isApplicable(PlanHold.Start entry) {
         IngressFlow flow = entry.flow();
         PlannedIngress ingress = entry.ingress();
         boolean hasExpectedPaths = flow.paths.isEmpty()
@@ -181,34 +169,13 @@ public final class PlanActivator {
                 && ingress.getPathsCount() > 0;
     }
 
-    private boolean admitFirstLegs(PlanPart.Entry entry, HopActivation capacity) {
-        int bandwidthKbps = entry.flow().getSpec().getBandwidthKbps();
-        for (int index = 0; index < entry.legs().size(); index++) {
-            LegTable.InstalledLeg installed = entry.legs().get(index);
-            if (!capacity.canAdmit(installed, bandwidthKbps)
-                    || (installed.leg.hasExitPort()
-                            && context.routes.isKnownFailed(
-                                    entry.ingress().getPaths(index).getRouteLabel(), installed.leg))) {
-                return false;
-            }
-        }
-        for (int index = 0; index < entry.legs().size(); index++) {
-            interior.reserve(entry.legs().get(index).leg, bandwidthKbps);
-        }
-        return true;
-    }
-
     /** Returns whether more entries are to be encoded before Go. */
     public boolean encodeEntries() {
         return activated.encodeEntries();
     }
 
-    void commitSlots(PlanCommand command) {
-        IntSet slots = new IntOpenHashSet(command.getGoSlotsCount());
-        for (int index = 0; index < command.getGoSlotsCount(); index++) {
-            slots.add(command.getGoSlots(index));
-        }
-        activated.commitSlots(slots::contains);
+    void commitSlots(BitSet slots) {
+        activated.commitSlots(slots::get);
     }
 
     /** Takes back the ingresses of {@code plan} that had no Go. */

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain.plan;
 
+import com.google.common.collect.Lists;
 import io.bulkhead.controller.domain.ingress.IngressFlow;
 import io.bulkhead.controller.domain.ingress.IngressTable;
 import io.bulkhead.controller.domain.ingress.IngressUpdater;
@@ -7,20 +8,26 @@ import io.bulkhead.controller.domain.ingress.PathResources;
 import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.LegTable;
 import io.bulkhead.controller.domain.transit.HopTable;
+import io.bulkhead.protocol.CostCorrection;
+import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PlanCommand;
+import io.bulkhead.protocol.PlannedEntry;
 import io.bulkhead.protocol.PlannedIngress;
 import io.bulkhead.protocol.PlannedPath;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.allocation.ReserveRow;
+import io.bulkhead.routing.Credits;
 import io.bulkhead.routing.Leg;
+import io.bulkhead.routing.LegOffer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The contingency plans of the present session. Nothing in it is logged but the legs: the parent sends the rest again. */
@@ -36,6 +43,10 @@ public final class PlanTable {
 
     private static final long REVIEW_INTERVAL_NS = 500_000_000;
 
+    private static final LegAnswer INCONCLUSIVE = LegAnswer.newBuilder()
+            .setCorrection(CostCorrection.newBuilder().setInconclusive(true))
+            .build();
+
     public final RiskCatalog risks;
     public final PlanActivator activator;
 
@@ -48,8 +59,10 @@ public final class PlanTable {
     /** The plans whose part has just failed, until the parent has decided about them. */
     private final Set<PlanPart> expectedPlans = new LinkedHashSet<>();
 
-    /** The links that were impaired at the last review. A leg that was planned on one since then is a last resort. */
-    private BitSet reviewedImpairedLinks = new BitSet();
+    private final Long2ObjectMap<PlanHold> holds = new Long2ObjectOpenHashMap<>();
+
+    /** The plans with new entries, which may have displaced others. */
+    private final Set<PlanPart> grownPlans = new LinkedHashSet<>();
 
     private long expectedUntilNs;
     private long nextTimeoutStartNs;
@@ -74,8 +87,41 @@ public final class PlanTable {
         context.legs.setInstallListener(leg -> plans.values().forEach(plan -> plan.reportIfBroken(leg)));
     }
 
-    public @Nullable PlanPart findPlan(long id) {
-        return plans.get(id);
+    /** Replaces the hold under the request's key, in the overlay of its plan. */
+    public LegAnswer reserve(ReserveRow row) {
+        releaseHold(row.flowKey());
+        PlanPart plan = plans.get(row.template().getPlan());
+        if (plan == null) {
+            return INCONCLUSIVE;
+        }
+        Credits credits = plan.getLedger().findCredits(row);
+        LegOffer offer = plan.getLedger().findOffer(row, credits);
+        if (!plan.isWhatIf && !offer.legs().stream().allMatch(context.admission::hasRoomForPlans)) {
+            return INCONCLUSIVE;
+        }
+        if (!offer.legs().isEmpty() && !row.template().getDryRun()) {
+            PlanHold hold = new PlanHold(plan, row, offer, credits);
+            hold.installedLegs =
+                    plan.isWhatIf ? List.of() : List.copyOf(Lists.transform(hold.legs, context.legs::acquire));
+            holds.put(hold.key, hold);
+            plan.getLedger().addHold(hold);
+        }
+        return offer.answer();
+    }
+
+    /** Ignores a key that no plan has. */
+    public void releaseHold(long key) {
+        PlanHold hold = holds.remove(key);
+        if (hold != null) {
+            hold.plan.getLedger().removeHold(hold);
+            hold.installedLegs.forEach(context.legs::release);
+        }
+    }
+
+    private void revokeHold(PlanHold hold) {
+        releaseHold(hold.key);
+        hold.plan.getReport().addLostHolds(hold.key);
+        hasUrgentReport = true;
     }
 
     public void applyCommand(PlanCommand command, long nowNs) {
@@ -88,21 +134,11 @@ public final class PlanTable {
             return;
         }
         for (int index = 0; index < Math.min(command.getLegIdsCount(), command.getLegChangesKbpsCount()); index++) {
-            plan.chargeLeg(command.getLegIds(index), command.getLegChangesKbps(index));
+            plan.getLedger().chargeRealLeg(command.getLegIds(index), command.getLegChangesKbps(index));
         }
-        for (int index = 0; index < command.getRemovedSlotsCount(); index++) {
-            releaseEntry(plan.entries.remove(command.getRemovedSlots(index)));
-        }
-        command.getIngressesList().forEach(ingress -> addEntry(plan, ingress));
-        if (command.hasActivate()) {
-            expectActivation(plan, nowNs);
-            activator.activatePlan(plan, command.getActivate(), ready -> {
-                plan.getReport().setReady(ready);
-                hasUrgentReport = true;
-            });
-        }
-        if (command.getGoSlotsCount() > 0) {
-            activator.commitSlots(command);
+        command.getEntriesList().forEach(this::addEntry);
+        if (!command.getGoSlots().isEmpty()) {
+            activator.commitSlots(BitSet.valueOf(command.getGoSlots().asReadOnlyByteBuffer()));
         }
         if (command.getIsDismissed() || command.getCloses()) {
             expectedPlans.remove(plan);
@@ -112,36 +148,66 @@ public final class PlanTable {
         }
     }
 
-    private void addEntry(PlanPart plan, PlannedIngress ingress) {
+    /** Follows the requests of the same Commands, whose holds precede the less urgent entries. */
+    public void applyActivation(PlanCommand command, long nowNs) {
+        PlanPart plan = plans.get(command.getPlan());
+        if (plan != null && command.hasActivate()) {
+            expectActivation(plan, nowNs);
+            activator.activatePlan(plan, command.getActivate(), ready -> {
+                plan.getReport().setReady(ready);
+                hasUrgentReport = true;
+            });
+        }
+    }
+
+    private void addEntry(PlannedEntry entry) {
+        PlanHold hold = holds.get(entry.getHoldKey());
+        if (hold == null) {
+            return;
+        }
+        List<HopTable.@Nullable InstalledHop> entryHops = new ArrayList<>(2);
+        for (int index = 0; index < Math.min(entry.getRouteLabelsCount(), entry.getEntryPortsCount()); index++) {
+            entryHops.add(hops.findHop(entry.getRouteLabels(index), entry.getEntryPorts(index)));
+        }
+        List<PlanHold.@Nullable Start> starts = new ArrayList<>(1);
+        entry.getIngressesList().forEach(ingress -> starts.add(resolveStart(hold, ingress)));
+        if (entryHops.contains(null) || starts.contains(null)) {
+            revokeHold(hold);
+            return;
+        }
+        hold.slot = entry.getSlot();
+        hold.hops = List.copyOf(entryHops);
+        hold.starts = List.copyOf(starts);
+        hold.plan.getLedger().confirmHold(hold);
+        grownPlans.add(hold.plan);
+    }
+
+    private PlanHold.@Nullable Start resolveStart(PlanHold hold, PlannedIngress ingress) {
         IngressFlow flow = flows.findFlow(ingress.getFlowKey());
         List<LegTable.InstalledLeg> legs = new ArrayList<>(ingress.getPathsCount());
         for (PlannedPath path : ingress.getPathsList()) {
-            Leg leg = context.holds.findLeg(path.getFirstLegId());
-            if (flow != null && leg != null && IngressUpdater.isFirstLeg(flow, leg, path.getRouteLabel())) {
-                legs.add(context.legs.acquire(leg));
+            for (LegTable.InstalledLeg installed : hold.installedLegs) {
+                if (flow != null
+                        && installed.leg.getId() == path.getFirstLegId()
+                        && IngressUpdater.isFirstLeg(flow, installed.leg, path.getRouteLabel())) {
+                    context.legs.logLeg(installed);
+                    legs.add(installed);
+                    break;
+                }
             }
         }
-        if (flow == null
-                || legs.size() < ingress.getPathsCount()
-                || legs.size() > (ingress.getKeepsSurvivor() ? 1 : 2)) {
-            legs.forEach(context.legs::release);
-            plan.getReport().addInvalidSlots(ingress.getSlot());
-            return;
-        }
-        legs.forEach(context.legs::logLeg);
-        releaseEntry(plan.entries.put(ingress.getSlot(), new PlanPart.Entry(ingress, flow, List.copyOf(legs))));
-    }
-
-    private void releaseEntry(PlanPart.@Nullable Entry entry) {
-        if (entry != null) {
-            entry.legs().forEach(context.legs::release);
-        }
+        boolean isValid = legs.size() == ingress.getPathsCount() && legs.size() <= (ingress.getKeepsSurvivor() ? 1 : 2);
+        return flow != null && isValid ? new PlanHold.Start(ingress, flow, List.copyOf(legs)) : null;
     }
 
     private void closePlan(PlanPart plan) {
         plans.remove(plan.id);
+        grownPlans.remove(plan);
         activator.endActivation(plan);
-        plan.entries.values().forEach(this::releaseEntry);
+        for (PlanHold hold : plan.listHolds()) {
+            holds.remove(hold.key);
+            hold.installedLegs.forEach(context.legs::release);
+        }
     }
 
     public void closeAllPlans() {
@@ -194,32 +260,32 @@ public final class PlanTable {
         return !expectedPlans.isEmpty();
     }
 
-    /** Tells the parent what has overtaken its plans, and which risks are worth one. */
+    /** Ends the holds that have become unusable or were displaced, and tells the parent which risks are worth a plan. */
     public void reviewPlans(long nowNs) {
-        if (nowNs - reviewedNs < REVIEW_INTERVAL_NS) {
-            return;
-        }
-        reviewedNs = nowNs;
-        risks.rankRisks(nowNs);
-        if (isNetworkChanged || context.admission.hasShortage()) {
-            isNetworkChanged = false;
-            BitSet newlyImpairedLinks = context.interior.copyFaultyLinks();
-            newlyImpairedLinks.andNot(reviewedImpairedLinks);
-            reviewedImpairedLinks = context.interior.copyFaultyLinks();
-            Predicate<Leg> isValid = leg -> isUsable(leg)
-                    && (newlyImpairedLinks.isEmpty()
-                            || Arrays.stream(leg.getLinks()).noneMatch(link -> newlyImpairedLinks.get(link >> 1)));
-            hops.reportUnusableDormantHops(isValid);
-            for (PlanPart plan : plans.values()) {
-                plan.reportCosts();
-                plan.entries.forEach((slot, entry) -> {
-                    if (!entry.legs().stream().allMatch(installed -> isValid.test(installed.leg))) {
-                        plan.getReport().addInvalidSlots(slot);
-                    }
-                });
+        if (nowNs - reviewedNs >= REVIEW_INTERVAL_NS) {
+            reviewedNs = nowNs;
+            risks.rankRisks(nowNs);
+            if (isNetworkChanged || context.admission.hasShortage()) {
+                // A faulty link is a last resort, and the change may have brought another.
+                BitSet faultyLinks = isNetworkChanged ? context.interior.copyFaultyLinks() : new BitSet();
+                isNetworkChanged = false;
+                for (PlanPart plan : plans.values()) {
+                    plan.reportCosts();
+                    plan.listHolds().stream()
+                            .filter(hold -> !plan.isWhatIf && !isUsable(hold, faultyLinks))
+                            .forEach(this::revokeHold);
+                }
             }
+            grownPlans.addAll(plans.values());
         }
-        plans.values().forEach(PlanPart::reportOvercommitment);
+        grownPlans.forEach(plan -> plan.findDisplacedEntries().forEach(this::revokeHold));
+        grownPlans.clear();
+    }
+
+    private boolean isUsable(PlanHold hold, BitSet faultyLinks) {
+        return hold.legs.stream().allMatch(this::isUsable)
+                && (faultyLinks.isEmpty()
+                        || Arrays.stream(hold.getLinks()).noneMatch(link -> faultyLinks.get(link >> 1)));
     }
 
     /** Real flows come first on a switch that is running out of entries. */

@@ -11,7 +11,6 @@ import io.bulkhead.protocol.ProbeCommitment;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.protocol.allocation.ReplyWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -29,7 +28,6 @@ public final class ReportBuffer {
     private final ReplyWriter replies = new ReplyWriter();
     private final List<InspectionReply> inspectionReplies = new ArrayList<>();
     private final List<BrokenPath> brokenPaths = new ArrayList<>();
-    private final IntArrayList unusableRoutes = new IntArrayList();
     private final LongArrayList lostHolds = new LongArrayList();
     private final LongArrayList removedFlows = new LongArrayList();
     private final LongArrayList fencedFlows = new LongArrayList();
@@ -100,10 +98,6 @@ public final class ReportBuffer {
         fencedFlows.add(flowKey);
     }
 
-    public void addUnusableRoute(int routeLabel) {
-        unusableRoutes.add(routeLabel);
-    }
-
     void addFailedRoute(int routeLabel) {
         failedRoutes.add(routeLabel);
     }
@@ -132,7 +126,6 @@ public final class ReportBuffer {
                 && brokenPaths.isEmpty()
                 && removedFlows.isEmpty()
                 && fencedFlows.isEmpty()
-                && unusableRoutes.isEmpty()
                 && failedRoutes.isEmpty()
                 && unconfirmedRoutes.isEmpty()
                 && conditionStates.isEmpty()
@@ -156,7 +149,6 @@ public final class ReportBuffer {
                 .addAllIngresses(statuses.values())
                 .putAllConditionStates(conditionStates);
         counters.addTo(report);
-        unusableRoutes.forEach(report::addUnusableRoutes);
         lostHolds.forEach(report::addLostHolds);
         removedFlows.forEach(report::addRemovedFlows);
         fencedFlows.forEach(report::addFencedFlows);
@@ -178,7 +170,6 @@ public final class ReportBuffer {
         lostHolds.clear();
         removedFlows.clear();
         fencedFlows.clear();
-        unusableRoutes.clear();
         probeNonces.clear();
         commitments.clear();
         probeTimesNs.clear();

@@ -48,7 +48,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that enter this domain by a boundary port. The parent admitted their rates against holds. */
@@ -66,7 +65,7 @@ public final class HopTable {
 
         boolean isDirty;
         boolean isProgrammed;
-        public boolean isLogged;
+        boolean isLogged;
 
         InstalledHop(Hop hop, InstalledLeg installedLeg, Route route) {
             this.hop = hop;
@@ -81,6 +80,11 @@ public final class HopTable {
 
         public long getReservedKbps() {
             return hop.getIsDormant() ? 0 : QueueModel.getReservedKbps(hop.getRateKbps(), getFlowLimits(hop));
+        }
+
+        /** Returns whether an activation may raise its rate. */
+        public boolean isUsable() {
+            return isLogged && hop.getRateKbps() != 0 && !route.isFailed();
         }
 
         /** Requires a leg without an exit port. */
@@ -168,6 +172,9 @@ public final class HopTable {
                         findHop((int) (stored.getKeys(index) >>> Integer.SIZE), (int) stored.getKeys(index));
                 if (installed != null) {
                     activateRate(installed, stored.getRatesKbps(index));
+                    if (stored.getOverbookedKeysList().contains(stored.getKeys(index))) {
+                        overbookedHops.add(installed);
+                    }
                     programHop(installed);
                 }
             }
@@ -217,6 +224,9 @@ public final class HopTable {
         for (InstalledHop installed : dirtyHops) {
             if (installed.isProgrammed) {
                 record.addKeys(getKey(installed.hop)).addRatesKbps(installed.hop.getRateKbps());
+                if (overbookedHops.contains(installed)) {
+                    record.addOverbookedKeys(getKey(installed.hop));
+                }
             }
         }
         // The records are restored in the order of their keys.
@@ -314,9 +324,10 @@ public final class HopTable {
     }
 
     /** A hop whose own hold fitted is not the cause of a negative residual, and keeps its class. */
-    private void detectOverbooking(InstalledHop installed) {
+    public void detectOverbooking(InstalledHop installed) {
         if (interior.isOverbooked(installed.getLeg()) && !holds.isHeldWithinCapacity(installed.getLeg())) {
             overbookedHops.add(installed);
+            markDirty(installed);
         }
     }
 
@@ -541,14 +552,6 @@ public final class HopTable {
             }
         }
         routes.repairRoutes(brokenLabels);
-    }
-
-    public void reportUnusableDormantHops(Predicate<Leg> isUsable) {
-        for (InstalledHop installed : dormantHops.values()) {
-            if (interior.network.isPortDown(installed.entryPort) || !isUsable.test(installed.getLeg())) {
-                reports.addUnusableRoute(installed.route.label);
-            }
-        }
     }
 
     /** Passes on each hop's leg and number of flows. */

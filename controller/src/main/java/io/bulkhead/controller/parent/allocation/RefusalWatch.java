@@ -210,8 +210,8 @@ public final class RefusalWatch<T extends Demand> {
         }
     }
 
-    /** Tests the refusals, if that is due. It must precede the step's searches. */
-    public void scanRefusals(long nowNs) {
+    /** Tests the refusals, if that is due, and searches up to {@code maxCount} again. It must precede the step's searches. */
+    public void scanRefusals(int maxCount, long nowNs) {
         if (nowNs < nextScanNs && scannedPolicyVersion == changes.getPolicyVersion()) {
             return;
         }
@@ -240,7 +240,7 @@ public final class RefusalWatch<T extends Demand> {
                 finalizeIfSettled(entry, changedNs >= nowNs - entry.reportDelayNs, nowNs);
             }
         }
-        startRechecks(lapsed, nowNs);
+        startRechecks(lapsed, maxCount, nowNs);
     }
 
     private boolean isObsolete(Entry<T> entry, long nowNs) {
@@ -268,9 +268,9 @@ public final class RefusalWatch<T extends Demand> {
         return rankKbps;
     }
 
-    private void startRechecks(List<Entry<T>> lapsed, long nowNs) {
+    private void startRechecks(List<Entry<T>> lapsed, int maxCount, long nowNs) {
         lapsed.sort(RETRY_ORDER);
-        limits.beginScan(nowNs);
+        limits.beginScan(maxCount, nowNs);
         int remainingCount = Math.max(MIN_RETRY_COUNT, MAX_ACTIVE_DEMAND_COUNT - allocator.countActiveDemands());
         for (Entry<T> entry : lapsed) {
             boolean isLimited = isLimited(entry, nowNs);

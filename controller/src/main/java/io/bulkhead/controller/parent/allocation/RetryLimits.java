@@ -47,20 +47,20 @@ final class RetryLimits implements Cut.LapseListener {
         shares = new int[parent.changes().getElementCount()];
     }
 
-    void beginScan(long nowNs) {
+    void beginScan(int maxCount, long nowNs) {
         if (nowNs >= nextBatchNs) {
             nextBatchNs = nowNs + MIN_BATCH_INTERVAL_NS;
             previousBatchSizes = batchSizes;
             batchSizes = new Long2IntOpenHashMap();
         }
-        remainingCount = MAX_COUNT;
+        remainingCount = Math.min(maxCount, MAX_COUNT);
         expiryCount = 0;
         BitSet excluded = parent.trust().getExcludedDomains();
         Arrays.setAll(shares, element -> excluded.get(element) ? MAX_COUNT_PER_EXCLUDED_DOMAIN : MAX_COUNT_PER_ELEMENT);
     }
 
     boolean isExhausted() {
-        return remainingCount == 0;
+        return remainingCount <= 0;
     }
 
     /** A refusal that rests on expiring evidence is repeated four times a second, which must leave room for the others. */

@@ -1,94 +1,105 @@
 package io.bulkhead.controller.parent.contingency;
 
 import com.google.protobuf.ByteString;
-import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.PlannedCommits;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.Activate;
 import io.bulkhead.protocol.ActivationRecord;
 import io.bulkhead.protocol.PlanEntryRecord;
 import io.bulkhead.protocol.Ready;
 import io.bulkhead.replication.StoreContents;
-import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The two-phase commit of a plan's triggered entries. Activate has the domains admit, log and program the new hops. Go then
- * commits each entry whose own domains are Ready. Flows learn of it only afterwards, in {@link #settle}.
+ * commits each entry whose own domains are Ready, unless it is contested. Flows learn of it only afterwards, in {@link #settle}.
  */
 final class Activation {
-    /** Each wave of Go costs every ingress switch a batch, so a wave waits this long for further domains. */
+    private static final Logger LOG = LoggerFactory.getLogger(Activation.class);
     private static final long WAVE_INTERVAL_NS = 25 * Timing.MS;
 
-    /** With a larger share of its entries rejected, the plan is for another failure, and would take the capacity of more urgent flows. */
-    private static final int MAX_REJECTED_PERCENT = 10;
+    /** A probe may precede a hop. */
+    private static final long PROBE_INTERVAL_NS = 60 * Timing.MS;
 
     private static final int SETTLED_PER_STEP = 16_384;
 
     final Plan plan;
-
     private final ParentContext parent;
-    private final BoundaryTopology topology;
-    private final EntryTable entries;
-    private final Overlay overlay;
     private final Admission admission;
     private final long startNs;
     private final BitSet awaitedDomains = new BitSet();
-    private final BitSet rejectedRoutes = new BitSet();
 
-    /** Admitted, and neither committed nor rejected yet. */
+    /** Admitted, and neither committed nor given up yet. */
     private final BitSet waitingSlots;
 
     private final BitSet committedSlots = new BitSet();
     private final BitSet unpublishedRefusals;
+
+    // The new routes of Admission.probedSlots.
+    private final Object2LongMap<Route> probeNonces = new Object2LongOpenHashMap<>();
+    private final Long2ObjectMap<Route> unprovenRoutes = new Long2ObjectOpenHashMap<>();
+
     private boolean isLogged;
-    private boolean hasNewReady;
-    private long lastReadyNs;
     private int readyCount;
+    private int committedCount;
 
     /** The present time, until half of the domains are Ready. */
     private long majorityReadyNs;
 
-    private long lastWaveNs = Long.MIN_VALUE;
+    private long nextProbeNs = Long.MIN_VALUE;
+    private long nextWaveNs = Long.MAX_VALUE;
 
-    Activation(ParentContext parent, Plan plan, Admission admission, long nowNs) {
+    Activation(ParentContext parent, Admission admission, long nowNs) {
         this.parent = parent;
-        this.plan = plan;
         this.admission = admission;
-        topology = parent.topology();
-        entries = plan.entries;
-        overlay = plan.overlay;
+        plan = admission.plan;
         startNs = nowNs;
         waitingSlots = (BitSet) admission.admittedSlots.clone();
         unpublishedRefusals = (BitSet) admission.refusedSlots.clone();
-        admission.activates.forEach((domain, activate) -> {
-            overlay.getOutbox(domain).setActivate(activate);
-            awaitedDomains.set(domain);
-        });
-        for (int route = admission.shutRoutes.nextSetBit(0);
-                route >= 0;
-                route = admission.shutRoutes.nextSetBit(route + 1)) {
-            Session source = parent.children()
-                    .findSession(topology.getFromDomain(entries.links.getInt(entries.firstLinks.getInt(route))));
+        ByteString slots = ByteString.copyFrom(waitingSlots.toByteArray());
+        ByteString unverifiedSlots = ByteString.copyFrom(admission.unverifiedSlots.toByteArray());
+        long tightKbps = admission.contention.endAdmission();
+        for (int domain = 0; domain < admission.activates.length; domain++) {
+            Activate.Builder activate = admission.activates[domain];
+            if (activate.getRouteLabelsCount() > 0 || plan.slotsByDomain[domain].intersects(waitingSlots)) {
+                plan.overlay
+                        .getOutbox(domain)
+                        .setActivate(activate.setSlots(slots)
+                                .setUnverifiedSlots(unverifiedSlots)
+                                .setTightKbps(tightKbps));
+                awaitedDomains.set(domain);
+            }
+        }
+        for (BrokenRoute route : admission.shutRoutes) {
+            Session source = parent.children().findSession(parent.topology().getFromDomain(route.links[0]));
             if (source != null) {
-                source.getOutbox().addFailedRoutes(entries.labels.getInt(route));
+                source.getOutbox().addFailedRoutes(route.label);
             }
         }
         parent.batch()
                 .put(
                         LogBatch.ACTIVATION_TABLE,
                         plan.id,
-                        ActivationRecord.newBuilder()
-                                .setSlots(ByteString.copyFrom(waitingSlots.toByteArray()))
-                                .build());
+                        ActivationRecord.newBuilder().setSlots(slots).build());
         parent.batch().runAfterCommit(() -> isLogged = true);
     }
 
@@ -118,7 +129,7 @@ final class Activation {
         });
     }
 
-    /** A domain can reject only the routes that cross it, and the entries that start in it. */
+    /** A domain's word counts only for the entries that have a hold in it. */
     void onReady(int domain, Ready ready, long nowNs) {
         if (!awaitedDomains.get(domain)) {
             return;
@@ -126,121 +137,132 @@ final class Activation {
         chargeDelay(domain, nowNs);
         readyCount++;
         awaitedDomains.clear(domain);
-        hasNewReady = true;
-        lastReadyNs = nowNs;
-        for (int index = 0; index < ready.getRejectedLabelsCount(); index++) {
-            int route = entries.findRouteIndex(ready.getRejectedLabels(index));
-            if (route != EntryTable.NO_ROUTE && entries.routes.get(route).findDomainIndex(domain) >= 0) {
-                rejectedRoutes.set(route);
+        // Each wave of Go costs every ingress switch a batch, so it waits for further domains.
+        nextWaveNs = awaitedDomains.isEmpty() ? nowNs : nowNs + WAVE_INTERVAL_NS;
+        BitSet slots = intersect(plan.slotsByDomain[domain], waitingSlots);
+        BitSet rejectedSlots = (BitSet) slots.clone();
+        rejectedSlots.andNot(BitSet.valueOf(ready.getAdmittedSlots().asReadOnlyByteBuffer()));
+        waitingSlots.andNot(rejectedSlots);
+        for (int index = 0; index < Math.min(ready.getTightSlotsCount(), ready.getFreeKbpsCount()); index++) {
+            int slot = ready.getTightSlots(index);
+            if (slot >= 0 && slots.get(slot)) {
+                slots.clear(slot);
+                admission.contention.addFreeBandwidth(slot, ready.getFreeKbps(index));
             }
         }
-        for (int index = 0; index < ready.getRejectedSlotsCount(); index++) {
-            int slot = ready.getRejectedSlots(index);
-            if (slot >= 0 && waitingSlots.get(slot) && entries.sourceDomains.getInt(slot) == domain) {
-                waitingSlots.clear(slot);
-                if (entries.getEntry(slot).flow.isLocal()) {
-                    // Its domain repairs it if the activation is late, which is no sign of another failure.
-                    admission.candidates.clear(slot);
-                }
-            }
+        if (ready.hasOtherFreeKbps()) {
+            admission.contention.setOtherFreeBandwidth(domain, ready.getOtherFreeKbps());
         }
+        Set<Integer> unusableSlots = new HashSet<>(ready.getUnusableSlotsList());
+        rejectedSlots.stream()
+                // An empty Ready stands for a domain that has confirmed nothing.
+                .filter(slot -> !admission.isWholeRisk() || !ready.hasOtherFreeKbps() || unusableSlots.contains(slot))
+                .forEach(slot -> admission.contention.addUnresolved(plan.getEntry(slot), domain));
     }
 
-    /** No Ready can follow, and the domain's next session must not wait for the timeout. */
-    void onSessionLost(int domain, long nowNs) {
-        if (awaitedDomains.get(domain)) {
-            rejectedRoutes.or(entries.findRoutes(link -> topology.getToDomain(link) == domain));
-            onReady(
-                    domain,
-                    Ready.newBuilder()
-                            .addAllRejectedSlots(waitingSlots.stream().boxed().toList())
-                            .build(),
-                    nowNs);
+    /** A transit domain sees the nonce too, but cannot vouch for the rest of the route. */
+    void onProbeReceived(int domain, long nonce, long nowNs) {
+        Route route = unprovenRoutes.get(nonce);
+        if (route != null && route.domains[route.links.length] == domain) {
+            unprovenRoutes.remove(nonce);
+            nextWaveNs = Math.min(
+                    nextWaveNs,
+                    nowNs + (unprovenRoutes.isEmpty() && awaitedDomains.isEmpty() ? 0 : WAVE_INTERVAL_NS / 2));
         }
     }
 
     /** Sends the Go that is due, and returns false once no more will follow. */
     boolean advanceCommit(PlannedCommits commits, long nowNs) {
         if (hasDueRefusals()) {
-            publishRefusals(commits, nowNs);
+            unpublishedRefusals.stream()
+                    .mapToObj(plan::getEntry)
+                    .filter(Entry::isCurrent)
+                    .forEach(entry -> entry.sides.forEach(side -> commits.refuseFlow(
+                            side.direction, side.brokenPaths, Objects.requireNonNull(entry.refusal), nowNs)));
+            unpublishedRefusals.clear();
         }
         boolean isOverdue = nowNs - startNs
                 > parent.getSettings().deadlineNs() / 3 + parent.deadlines().getRunningCongestionNs();
-        if (isLogged
-                && hasNewReady
-                && (awaitedDomains.isEmpty()
-                        || isOverdue
-                        || nowNs >= Math.max(lastReadyNs, lastWaveNs) + WAVE_INTERVAL_NS)) {
-            hasNewReady = false;
-            lastWaveNs = nowNs;
+        if (isOverdue) {
+            // Each of them is late by the time since most were Ready.
+            long majorityNs = readyCount < awaitedDomains.cardinality() ? nowNs : majorityReadyNs;
+            for (int domain : awaitedDomains.stream().toArray()) {
+                onReady(domain, Ready.getDefaultInstance(), nowNs);
+                parent.children().getChild(domain).setActivationDelay(nowNs - majorityNs, nowNs);
+            }
+        }
+        // By the time that half of the domains are Ready, nearly all have sent their hops to the switches.
+        if (readyCount >= awaitedDomains.cardinality() && nowNs >= nextProbeNs) {
+            nextProbeNs = nowNs + PROBE_INTERVAL_NS;
+            intersect(waitingSlots, admission.probedSlots).stream()
+                    .forEach(slot -> probeRoutes(plan.getEntry(slot), nowNs));
+        }
+        if (isLogged && (nowNs >= nextWaveNs || isOverdue)) {
+            nextWaveNs = Long.MAX_VALUE;
             sendWave();
         }
-        if (!waitingSlots.isEmpty() && !isOverdue) {
-            return true;
-        }
-        awaitedDomains.stream().forEach(domain -> chargeDelay(domain, nowNs));
-        return false;
+        return !waitingSlots.isEmpty() && !isOverdue;
     }
 
     /** A planned refusal holds only if the whole risk has failed. */
     boolean hasDueRefusals() {
-        return overlay.isWhollyFailed() && !unpublishedRefusals.isEmpty();
+        return plan.overlay.isWhollyFailed() && !unpublishedRefusals.isEmpty();
     }
 
-    private void publishRefusals(PlannedCommits commits, long nowNs) {
-        unpublishedRefusals.stream()
-                .mapToObj(entries::getEntry)
-                .filter(Entry::isCurrent)
-                .forEach(entry -> commits.refuseFlow(
-                        entry.flow, entry.brokenPaths, Objects.requireNonNull(entry.refusal), nowNs));
-        unpublishedRefusals.clear();
+    /** Only activated hops pass these probes. */
+    private void probeRoutes(Entry entry, long nowNs) {
+        for (Route route : entry.newRoutes) {
+            boolean isNew = !probeNonces.containsKey(route);
+            if (isNew) {
+                probeNonces.put(route, route.createNonce(parent.environment().getRandom()));
+                unprovenRoutes.put(probeNonces.getLong(route), route);
+            }
+            Session source = parent.children().findSession(route.getSourceDomain());
+            if (source != null && !isProven(route) && (isNew || route.getProbedNs() < nowNs)) {
+                source.getOutbox()
+                        .addProbes(route.issueProbe(probeNonces.getLong(route), nowNs).toBuilder()
+                                .setIsDormant(false));
+            }
+        }
+    }
+
+    private boolean isProven(Route route) {
+        return probeNonces.containsKey(route) && !unprovenRoutes.containsKey(probeNonces.getLong(route));
     }
 
     private void sendWave() {
-        BitSet awaitedRoutes = awaitedDomains.isEmpty()
-                ? new BitSet()
-                : entries.findRoutes(link -> awaitedDomains.get(topology.getToDomain(link)));
-        BitSet readySlots = new BitSet(waitingSlots.length());
-        for (int slot = waitingSlots.nextSetBit(0); slot >= 0; slot = waitingSlots.nextSetBit(slot + 1)) {
-            if (entries.hasNewRouteIn(slot, rejectedRoutes)) {
-                waitingSlots.clear(slot);
-            } else if (!entries.hasNewRouteIn(slot, awaitedRoutes)
-                    && !awaitedDomains.get(entries.sourceDomains.getInt(slot))) {
-                readySlots.set(slot);
-            }
-        }
-        if (committedSlots.isEmpty() && hasExcessRejections(admission.candidates)) {
-            waitingSlots.and(findUnaffectedSlots());
-            readySlots.and(waitingSlots);
-        }
-        for (int slot = readySlots.nextSetBit(0); slot >= 0; slot = readySlots.nextSetBit(slot + 1)) {
-            overlay.getOutbox(entries.sourceDomains.getInt(slot)).addGoSlots(slot);
+        BitSet readySlots = (BitSet) waitingSlots.clone();
+        awaitedDomains.stream().forEach(domain -> readySlots.andNot(plan.slotsByDomain[domain]));
+        intersect(readySlots, admission.probedSlots).stream()
+                .filter(slot -> !Arrays.stream(plan.getEntry(slot).newRoutes).allMatch(this::isProven))
+                .forEach(readySlots::clear);
+        if (!awaitedDomains.isEmpty()) {
+            // A domain may yet reject a more urgent entry.
+            readySlots.andNot(admission.contention.tightSlots);
         }
         waitingSlots.andNot(readySlots);
+        readySlots.andNot(admission.placeholderSlots);
+        readySlots.andNot(admission.contention.findContestedSlots(readySlots));
         committedSlots.or(readySlots);
-    }
-
-    private boolean hasExcessRejections(BitSet slots) {
-        BitSet rejectedSlots = (BitSet) slots.clone();
-        rejectedSlots.andNot(waitingSlots);
-        return 100L * rejectedSlots.cardinality() > (long) MAX_REJECTED_PERCENT * slots.cardinality();
-    }
-
-    /** Returns the most candidates that avoid one domain and have few rejections. One domain's word must not drop those. */
-    private BitSet findUnaffectedSlots() {
-        BitSet largest = new BitSet();
-        for (Child child : parent.children().getAll()) {
-            BitSet routes = entries.findRoutes(link -> topology.getToDomain(link) == child.number);
-            BitSet slots = new BitSet();
-            admission.candidates.stream()
-                    .filter(slot ->
-                            entries.sourceDomains.getInt(slot) != child.number && !entries.hasNewRouteIn(slot, routes))
-                    .forEach(slots::set);
-            if (slots.cardinality() > largest.cardinality() && !hasExcessRejections(slots)) {
-                largest = slots;
+        LOG.info(
+                "Go for {} entries, {} ms after Activate; {} wait",
+                readySlots.cardinality(),
+                (parent.getTimeNs() - startNs) / Timing.MS,
+                waitingSlots.cardinality());
+        committedCount += readySlots.cardinality()
+                + intersect(readySlots, admission.bidirectionalSlots).cardinality();
+        ByteString slots = ByteString.copyFrom(readySlots.toByteArray());
+        for (int domain = 0; domain < plan.slotsByDomain.length; domain++) {
+            if (plan.slotsByDomain[domain].intersects(readySlots)) {
+                plan.overlay.getOutbox(domain).setGoSlots(slots);
             }
         }
-        return largest;
+    }
+
+    private static BitSet intersect(BitSet first, BitSet second) {
+        BitSet intersection = (BitSet) first.clone();
+        intersection.and(second);
+        return intersection;
     }
 
     /** The time by which a domain is later than most counts toward its deadline for the flows that are negotiated next. */
@@ -251,34 +273,44 @@ final class Activation {
         parent.children().getChild(domain).setActivationDelay(nowNs - majorityReadyNs, nowNs);
     }
 
+    /** Counts each direction of a flow. */
     int getCommittedCount() {
-        return committedSlots.cardinality();
+        return committedCount;
     }
 
     /** Hands some of the commits to the update engine, and returns whether all are done. */
     boolean settle(UpdateEngine engine, long nowNs) {
-        int slot = committedSlots.nextSetBit(0);
-        for (int count = 0;
-                slot >= 0 && count < SETTLED_PER_STEP;
-                count++, slot = committedSlots.nextSetBit(slot + 1)) {
-            Entry entry = entries.getEntry(slot);
-
-            engine.plannedCommits.recordCommit(
-                    entry.flow, entry.revision, entry.brokenPaths, entry.getKeptPaths(), entry.newPaths, nowNs);
+        PlannedCommits commits = engine.plannedCommits;
+        for (int slot : committedSlots.stream().limit(SETTLED_PER_STEP).toArray()) {
+            Entry entry = plan.getEntry(slot);
+            for (Entry.Side side : entry.sides) {
+                commits.recordCommit(
+                        side.direction,
+                        entry.revision,
+                        side.brokenPaths,
+                        entry.getKeptPaths(side),
+                        side.newPaths,
+                        nowNs);
+            }
             committedSlots.clear(slot);
         }
-        if (slot >= 0) {
+        if (!committedSlots.isEmpty()) {
             return false;
         }
-        admission.shutRoutes.stream()
-                .forEach(route -> engine.failures.failRoute(
-                        entries.routes.get(route), "a reported failure activated their plan", nowNs));
-        // The domains have lowered these hops, so the paths must not count as working again, whatever later reports
-        // say.
-        admission.triggeredSlots.stream()
-                .mapToObj(entries::getEntry)
-                .forEach(entry -> engine.plannedCommits.releaseBrokenPaths(entry.flow, entry.brokenPaths, nowNs));
-        admission.changedRoutes.stream().forEach(route -> engine.plannedCommits.resendHops(entries.routes.get(route)));
+        admission.shutRoutes.forEach(
+                broken -> engine.failures.failRoute(broken.route, "a reported failure activated their plan", nowNs));
+        admission.triggeredSlots.stream().mapToObj(plan::getEntry).forEach(entry -> {
+            // The domains have lowered these hops, so the paths must not count as working again, whatever later reports
+            // say.
+            entry.sides.forEach(side -> commits.releaseBrokenPaths(side.direction, side.brokenPaths, nowNs));
+            for (Route route : entry.newRoutes) {
+                commits.resendHops(route);
+            }
+            if (!entry.hasNewPaths && admission.refusedSlots.get(entry.slot) && !unpublishedRefusals.get(entry.slot)) {
+                commits.scheduleRetry(entry.flow);
+            }
+        });
+        plan.brokenRoutes.keySet().forEach(commits::resendHops);
         parent.batch().delete(LogBatch.ACTIVATION_TABLE, plan.id);
         return true;
     }

@@ -6,8 +6,8 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.update.PlannedCommits;
 import io.bulkhead.controller.parent.update.UpdateEngine;
-import io.bulkhead.protocol.Overcommitment;
 import io.bulkhead.protocol.PlanReport;
+import io.bulkhead.protocol.Ready;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.InvalidClaimException;
@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ObjDoubleConsumer;
+import java.util.stream.Stream;
 
 /**
  * The parent's contingency plans. {@link PlanSet} builds them in the background, and {@link Trigger} activates one when its
@@ -26,7 +27,6 @@ public final class Contingencies {
     private final ParentContext parent;
     private final PlannedCommits commits;
     private final PlanSet plans;
-    private final PlanAuditor auditor;
     private final Trigger trigger;
     private final boolean isEnabled;
 
@@ -38,7 +38,6 @@ public final class Contingencies {
         commits = engine.plannedCommits;
         plans = new PlanSet(parent, engine);
         reports = new RiskReports(parent, engine, plans);
-        auditor = new PlanAuditor(parent);
         trigger = new Trigger(parent, engine, plans);
         isEnabled = !parent.topology().hasRegions()
                 && !parent.topology().getInventory().hasOutsideDomain();
@@ -67,15 +66,19 @@ public final class Contingencies {
     /** Takes the parts of a report that an activation waits for. */
     public void applyUrgentReport(Child child, Session session, Report whole, long nowNs) {
         int domain = child.number;
-        // The engine probes a route before it believes a proven liar that the route has failed.
-        boolean isCredible = session.isCurrent(whole, parent.deadlines().getCongestionNs(), nowNs)
-                && !parent.trust().hasMisbehaved(domain);
+        Activation activation = trigger.findCommittingActivation();
+        for (int index = 0; activation != null && index < whole.getReceivedProbesCount(); index++) {
+            activation.onProbeReceived(domain, whole.getReceivedProbes(index), nowNs);
+        }
         for (PlanReport report : whole.getPlansList()) {
-            PlanBuilder builder = plans.findBuilder(report.getPlan());
-            if (builder == null || !builder.plan.overlay.isAttached(domain)) {
+            Plan plan = plans.findPlan(report.getPlan());
+            if (plan == null || !plan.overlay.isAttached(domain)) {
                 continue;
             }
-            Overlay overlay = builder.plan.overlay;
+            Overlay overlay = plan.overlay;
+            // The engine probes a route before it believes a proven liar that the route has failed.
+            boolean isCredible = session.isCurrent(whole, parent.deadlines().getCongestionNs(), nowNs)
+                    && !parent.trust().hasMisbehaved(domain);
             boolean isDamage =
                     report.getState() == PlanReport.State.DAMAGED || report.getState() == PlanReport.State.FAILED;
             if (isDamage && isCredible && overlay.hasAnswered(domain)) {
@@ -87,52 +90,47 @@ public final class Contingencies {
             } else if (isDamage) {
                 damagedOverlays.add(overlay);
             }
-            if (report.hasReady()) {
-                trigger.onReady(builder.plan, domain, report.getReady(), nowNs);
+            if (report.hasReady() && activation != null && activation.plan == plan) {
+                activation.onReady(domain, report.getReady(), nowNs);
             }
         }
     }
 
-    /** The end of the child's session is among the inputs that wait for the activation. */
+    /** The end of the child's session is among the inputs that wait for the activation, and no Ready can follow. */
     public void onSessionEnding(Child child, long nowNs) {
-        trigger.onSessionLost(child.number, nowNs);
+        Activation activation = trigger.findCommittingActivation();
+        if (activation != null) {
+            activation.onReady(child.number, Ready.getDefaultInstance(), nowNs);
+        }
     }
 
     /** Takes the rest of a report. */
     public void handleReport(Child child, Report report, long nowNs) {
-        report.getUnusableRoutesList().forEach(label -> commits.removeDormantRoute(label, child.number));
         report.getFailedRoutesList().forEach(label -> commits.removeDormantRoute(label, child.number));
         if (report.hasInteriorRisks()) {
             plans.ranking.setInteriorRisks(child.number, report.getInteriorRisks());
         }
         for (PlanReport planReport : report.getPlansList()) {
-            reports.handleReport(child, planReport);
-            PlanBuilder builder = plans.findBuilder(planReport.getPlan());
-            if (builder != null && builder.plan.overlay.isAttached(child.number)) {
-                handlePlanReport(child, builder.plan, planReport, nowNs);
-            }
+            streamAllPlans()
+                    .filter(plan -> plan.id == planReport.getPlan() && plan.overlay.isAttached(child.number))
+                    .forEach(plan -> handlePlanReport(child, plan, planReport, nowNs));
         }
-        for (PlanBuilder builder :
-                report.getReceivedProbesCount() == 0 ? List.<PlanBuilder>of() : plans.getBuilders()) {
-            for (int index = 0; builder.verifier.hasRoutes() && index < report.getReceivedProbesCount(); index++) {
-                builder.verifier.onProbeReceived(child.number, report.getReceivedProbes(index));
+        for (Plan plan : report.getReceivedProbesCount() == 0 ? List.<Plan>of() : plans.getPlans()) {
+            for (int index = 0; plan.demands.verifier.hasRoutes() && index < report.getReceivedProbesCount(); index++) {
+                plan.demands.verifier.onProbeReceived(child.number, report.getReceivedProbes(index));
             }
         }
     }
 
+    private Stream<Plan> streamAllPlans() {
+        return Stream.concat(plans.getPlans().stream(), reports.streamWhatIfPlans());
+    }
+
     private void handlePlanReport(Child child, Plan plan, PlanReport report, long nowNs) {
-        for (int slot : report.getInvalidSlotsList()) {
-            if (slot >= 0
-                    && plan.entries.liveSlots.get(slot)
-                    && plan.entries.sourceDomains.getInt(slot) == child.number) {
-                plan.invalidateEntry(plan.entries.getEntry(slot));
-            }
+        if (plan.overlay.isWhatIf && !plan.overlay.hasAnswered(child.number)) {
+            plan.overlay.applyReport(child.number, report);
         }
-        for (Overcommitment overcommitment : report.getOvercommitmentsList()) {
-            if (!plan.hasStaleEntries() && child.planScanLimit.tryAcquire(nowNs)) {
-                auditor.freeOvercommittedLegs(plan, child.number, overcommitment);
-            }
-        }
+        report.getLostHoldsList().forEach(key -> plan.demands.onHoldLost(key, child.number));
         try {
             if (report.hasCosts() && child.planScanLimit.tryAcquire(nowNs)) {
                 plan.overlay.setCosts(
@@ -145,10 +143,15 @@ public final class Contingencies {
         }
     }
 
-    /** The child's holds end with its session. Its entries stay, and fire again once it has a new one. */
     public void onSessionEnded(Child child) {
-        reports.onSessionEnded(child);
-        plans.getBuilders().forEach(builder -> builder.abandonAttempts(attempt -> attempt.hasDomain(child.number)));
+        streamAllPlans().forEach(plan -> plan.demands.onSessionEnded(child.number));
+    }
+
+    /** A session's end has restarted the entries with new paths in {@code child}. Its latencies and SRLGs decide survivors too. */
+    public void onInventoryChanged(Child child) {
+        for (Plan plan : plans.getPlans()) {
+            plan.demands.restartEntries(entry -> entry.hasSurvivorIn(child.number), child.number);
+        }
     }
 
     public void advanceActivation(long nowNs) {
@@ -159,13 +162,11 @@ public final class Contingencies {
                 parent.children().getAll().forEach(child -> overlay.dismissFailure(child.number));
             }
             damagedOverlays.clear();
-            plans.invalidateEntries();
         }
     }
 
     public void checkTimeouts(long nowNs) {
-        plans.getBuilders().forEach(builder -> builder.checkTimeouts(nowNs));
-        auditor.auditPlans(plans.getBuilders(), nowNs);
+        plans.getPlans().forEach(plan -> plan.demands.checkTimeouts(nowNs));
     }
 
     public void advancePlans(long nowNs) {
@@ -177,16 +178,14 @@ public final class Contingencies {
 
     public void collectMetrics(ObjDoubleConsumer<String> collector) {
         trigger.collectMetrics(collector);
-        collector.accept("bulkhead_plans", plans.getBuilders().size());
+        collector.accept("bulkhead_plans", plans.getPlans().size());
         collector.accept(
                 "bulkhead_plan_entries",
-                plans.getBuilders().stream()
-                        .mapToInt(builder -> builder.plan.entries.getEntryCount())
-                        .sum());
+                plans.getPlans().stream().mapToInt(plan -> plan.plannableCount).sum());
         collector.accept(
                 "bulkhead_plan_entries_ready",
-                plans.getBuilders().stream()
-                        .mapToInt(builder -> builder.plan.entries.countReadyEntries())
+                plans.getPlans().stream()
+                        .mapToInt(plan -> plan.countEntries(Entry.State.READY))
                         .sum());
     }
 }

@@ -8,145 +8,221 @@ import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.PlanEntryRecord;
 import io.bulkhead.protocol.PlannedIngress;
 import io.bulkhead.protocol.PlannedPath;
-import io.bulkhead.routing.RepairRanks;
-import java.util.Comparator;
+import io.bulkhead.routing.RankedHolds;
+import io.bulkhead.routing.Ranks;
+import io.bulkhead.routing.Ranks.Urgency;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** What one plan does for one flow that its risk would damage. */
-final class Entry {
+/** A flow that a plan's risk would damage, and the allocator's result for it. It lasts until the flow changes. */
+final class Entry implements RankedHolds.Hold {
+    static final int NO_DOMAIN = -1;
+
+    /** Stands for a domain that cannot be identified. */
+    static final int ANY_DOMAIN = -2;
+
+    private static final Route[] NO_ROUTES = {};
+
     enum State {
-        /** Waits for its negotiation, or has one. */
+        /** It has no demand, because its flow is not at rest, or a domain has held it up. */
+        IDLE,
         NEGOTIATING,
-        /** Its dormant routes await their probes. */
+        /** It has its holds, and its dormant routes await their probes. */
         VERIFYING,
-        /** An activation can use it. */
-        READY,
-        /** Its flow or one of its routes has changed. It still has its part of the overlay. */
-        STALE,
-        REMOVED
+        /** It has new paths that an activation can use, a refusal, or both. */
+        READY
     }
 
-    /** Flows with no survivor first, and then by priority. */
-    static final Comparator<Entry> BY_PRIORITY = Comparator.comparingInt(entry -> entry.rank);
+    /** The state of one direction of the flow that the entry applies to. */
+    static final class Side {
+        final Flow direction;
+        final long epoch;
+        final List<Path> oldPaths;
+        final List<Path> brokenPaths;
 
-    /** The order of repairs after a real cut. */
-    static final Comparator<Entry> BY_URGENCY = BY_PRIORITY.thenComparingInt(entry -> entry.bandwidthKbps);
+        /** With their versions and route labels, unless the plan is a what-if. */
+        List<PathRecord> newPaths = List.of();
 
-    final Plan plan;
+        Side(Flow direction, List<Path> brokenForwardPaths) {
+            this.direction = direction;
+            epoch = direction.getEpoch();
+            oldPaths = direction.getPaths();
+            brokenPaths = oldPaths.stream()
+                    .filter(path -> Path.findVersion(brokenForwardPaths, path.version) != null)
+                    .toList();
+        }
+
+        @Nullable
+        Path findSurvivor() {
+            return oldPaths.stream()
+                    .filter(path -> !brokenPaths.contains(path))
+                    .findFirst()
+                    .orElse(null);
+        }
+
+        /** Both directions have the same versions. */
+        long getRecordKey() {
+            return direction.isReverse()
+                    ? -newPaths.get(0).getVersion()
+                    : newPaths.get(0).getVersion();
+        }
+    }
+
     final int slot;
     final Flow flow;
-
-    // The state of the flow that the entry applies to.
-    final long epoch;
     final long revision;
     final int bandwidthKbps;
-    final List<Path> oldPaths;
 
-    /** Those of {@link #oldPaths} that the risk breaks. */
-    final List<Path> brokenPaths;
+    /** The forward direction comes first. */
+    final List<Side> sides;
 
-    /** See {@link RepairRanks}. */
+    final boolean isBidirectional;
+    final boolean hasSurvivor;
     final int rank;
 
-    /** The {@link Overlay#findParticipants} of its broken paths, which it counts against; none in a what-if. */
-    long participants;
+    /** The entry only keeps others from its capacity, since the other members of a diversity group may move in the same cut. */
+    final boolean isPlaceholder;
 
-    State state = State.NEGOTIATING;
+    /** The flow is at rest, so an activation may free its broken paths and commit new ones. */
+    final boolean isPlannable;
+
+    // An activation reads 40,000 entries in a few milliseconds, so these fields spare it the paths.
+    final Route[] brokenRoutes;
+    private final long firstParticipants;
+    private final long lastParticipants;
+    Route[] newRoutes = NO_ROUTES;
+    private int[] newLinks = IntArrays.EMPTY_ARRAY;
+
+    /** The rank of its holds. See {@link PlanDemands#submitEntry}. */
+    int heldRank;
+
+    State state = State.IDLE;
+    PlanDemands.@Nullable EntryDemand demand;
+
+    /** The refused demand for a pair, while {@link #demand} is for one path. */
+    PlanDemands.@Nullable EntryDemand pairDemand;
+
+    boolean hasNewPaths;
+    boolean movesSurvivor;
     long plannedNs;
-    boolean keepsSurvivor;
-
-    /** With their versions and route labels. Empty if the flow can get no new path. */
-    List<PathRecord> newPaths = List.of();
-
-    List<Route> newRoutes = List.of();
 
     /** Set unless the new paths make the flow compliant. */
     @Nullable
     Refusal refusal;
 
-    /** Whether the capacity of other entries might lift {@link #refusal}. */
-    boolean isCapacityLimited;
+    /** The domain on whose word it has no result. */
+    int blamedDomain = NO_DOMAIN;
 
-    /**
-     * The entry of a bidirectional flow's other direction. The two are negotiated and invalidated together, and activated
-     * separately. If only one is committed, the engine aligns the flow, as when an ingress rejects an ordinary commit.
-     */
-    @Nullable
-    Entry opposite;
+    /** The results that it has lost since the last that lasted. */
+    int lossCount;
 
-    /** The same flow's entry in another plan. */
-    @Nullable
-    Entry next;
-
-    Entry(Plan plan, int slot, Flow flow, List<Path> brokenPaths) {
-        this.plan = plan;
+    Entry(int slot, Flow flow, List<Path> brokenPaths, Overlay overlay) {
         this.slot = slot;
         this.flow = flow;
-        this.brokenPaths = brokenPaths;
-        epoch = flow.getEpoch();
         revision = flow.getRevision();
         bandwidthKbps = flow.getSpec().getBandwidthKbps();
-        oldPaths = flow.getPaths();
-        rank = RepairRanks.computeRank(oldPaths.size() == brokenPaths.size(), flow.getPriority());
+        sides = flow.getDirections().stream()
+                .map(direction -> new Side(direction, brokenPaths))
+                .toList();
+        isBidirectional = sides.size() > 1;
+        hasSurvivor = brokenPaths.size() < flow.getPaths().size();
+        rank = Ranks.computeRank(hasSurvivor ? Urgency.DEGRADED : Urgency.DISCONNECTED, flow.getPriority());
+        isPlaceholder = flow.getGroup() != null;
+        isPlannable = isPlannable(flow);
+        brokenRoutes = sides.stream()
+                .flatMap(side -> side.brokenPaths.stream())
+                .map(path -> path.route)
+                .filter(Objects::nonNull)
+                .toArray(Route[]::new);
+        firstParticipants = overlay.findParticipants(brokenPaths.get(0));
+        lastParticipants = overlay.findParticipants(brokenPaths.get(brokenPaths.size() - 1));
     }
 
-    /** Returns whether the flow is at rest, and its logged record says so. */
-    static boolean isPlannable(Flow flow) {
-        return !flow.getPaths().isEmpty()
-                && flow.wasPlaced()
+    private static boolean isPlannable(Flow flow) {
+        return flow.wasPlaced()
                 && flow.isLogged()
                 && flow.findAwaitedDirection() == null
-                && !flow.isDeleteRequested()
                 && flow.isAligned()
                 && !flow.getSpec().getPinned();
     }
 
     boolean isCurrent() {
-        return isDirectionCurrent() && (opposite == null || opposite.isDirectionCurrent());
-    }
-
-    private boolean isDirectionCurrent() {
-        return flow.getEpoch() == epoch
-                && flow.getRevision() == revision
+        return flow.getRevision() == revision
                 && !flow.isDeleteRequested()
-                && !flow.isAwaitingIngress()
-                && flow.getPaths().equals(oldPaths);
+                // A record that is still to be written has the same epoch.
+                && (isPlannable ? flow.findAwaitedDirection() == null : !isPlannable(flow))
+                && sides.stream()
+                        .allMatch(side -> side.direction.getEpoch() == side.epoch
+                                && side.direction.getPaths().equals(side.oldPaths));
     }
 
-    boolean isLive() {
-        return state != State.STALE && state != State.REMOVED;
+    boolean hasSurvivorIn(int domain) {
+        Path survivor = sides.get(0).findSurvivor();
+        return survivor != null
+                && (flow.hasEndpointIn(domain)
+                        || (survivor.route != null && survivor.route.findDomainIndex(domain) >= 0));
     }
 
-    @Nullable
-    Path findSurvivor() {
-        return oldPaths.size() == brokenPaths.size() ? null : oldPaths.get(1 - oldPaths.indexOf(brokenPaths.get(0)));
+    /** Returns whether a negotiation in progress has holds for it. */
+    boolean hasCandidate() {
+        return state == State.NEGOTIATING
+                && demand != null
+                && !demand.getDomains().isEmpty();
     }
 
-    boolean movesSurvivor() {
-        return !keepsSurvivor && !newPaths.isEmpty();
+    /** Returns the {@link Overlay#findParticipants} of its broken paths. */
+    long getParticipants() {
+        return firstParticipants | lastParticipants;
     }
 
-    /** Returns whether the entry only keeps others from its capacity. A group's other members may move in the same cut. */
-    boolean isPlaceholder() {
-        return flow.owner.getGroup() != null;
+    /** Returns whether each of its broken paths has one of {@code failedParticipants}. */
+    boolean isTriggered(long failedParticipants) {
+        return isPlannable
+                && (firstParticipants & failedParticipants) != 0
+                && (lastParticipants & failedParticipants) != 0;
     }
 
-    List<Path> getKeptPaths() {
-        return keepsSurvivor ? List.of(Objects.requireNonNull(findSurvivor())) : List.of();
+    /** Follows a change of the sides' new paths, which have {@code routes} unless the plan is a what-if. */
+    void setNewPaths(List<Route> routes) {
+        newRoutes = routes.toArray(NO_ROUTES);
+        IntArrayList links = new IntArrayList();
+        sides.forEach(side ->
+                side.newPaths.forEach(path -> links.addAll(path.getRoute().getLinksList())));
+        newLinks = links.toIntArray();
     }
 
-    PlannedIngress createIngress() {
-        Path survivor = findSurvivor();
+    List<Path> getKeptPaths(Side side) {
+        return hasSurvivor && !movesSurvivor ? List.of(Objects.requireNonNull(side.findSurvivor())) : List.of();
+    }
+
+    @Override
+    public int getOrder() {
+        return RankedHolds.computeOrder(heldRank, bandwidthKbps);
+    }
+
+    @Override
+    public int[] getLinks() {
+        return newLinks;
+    }
+
+    @Override
+    public long getBandwidthKbps() {
+        return bandwidthKbps;
+    }
+
+    PlannedIngress createIngress(Side side) {
+        Path survivor = side.findSurvivor();
         PlannedIngress.Builder ingress = PlannedIngress.newBuilder()
                 .setSlot(slot)
-                .setFlowKey(flow.key)
-                .setEpoch(epoch + 1)
+                .setFlowKey(side.direction.key)
+                .setEpoch(side.epoch + 1)
                 .setRevision(revision)
                 .setSurvivingVersion(survivor == null ? 0 : survivor.version)
-                .setKeepsSurvivor(keepsSurvivor);
-        for (PathRecord path : newPaths) {
+                .setKeepsSurvivor(hasSurvivor && !movesSurvivor);
+        for (PathRecord path : side.newPaths) {
             ingress.addPaths(PlannedPath.newBuilder()
                     .setVersion(path.getVersion())
                     .setFirstLegId(path.getFirstLegId())
@@ -155,21 +231,14 @@ final class Entry {
         return ingress.build();
     }
 
-    /** Both directions have the same versions. */
-    long getRecordKey() {
-        return flow.isReverse()
-                ? -newPaths.get(0).getVersion()
-                : newPaths.get(0).getVersion();
-    }
-
-    PlanEntryRecord createRecord() {
+    PlanEntryRecord createRecord(long planId, Side side) {
         return PlanEntryRecord.newBuilder()
-                .setPlan(plan.id)
+                .setPlan(planId)
                 .setSlot(slot)
-                .setFlowKey(flow.key)
-                .setEpoch(epoch + 1)
+                .setFlowKey(side.direction.key)
+                .setEpoch(side.epoch + 1)
                 .setRevision(revision)
-                .addAllPaths(newPaths)
+                .addAllPaths(side.newPaths)
                 .build();
     }
 }

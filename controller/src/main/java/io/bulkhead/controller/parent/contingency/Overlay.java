@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.contingency;
 
 import io.bulkhead.allocation.DomainCosts;
 import io.bulkhead.allocation.TopologyView;
+import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
@@ -9,20 +10,22 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.model.BoundaryLink;
-import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.Risk;
-import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,12 +56,13 @@ final class Overlay {
         DomainCosts costs;
 
         boolean hasAnswered;
+        boolean isIncomplete;
         long participant;
     }
 
     final Risk risk;
 
-    /** See {@link WhatIf}. */
+    /** The plan answers a what-if. It is never installed, logged or activated. */
     final boolean isWhatIf;
 
     final BoundaryLedger ledger;
@@ -146,21 +150,38 @@ final class Overlay {
         }
     }
 
-    /** Reserves a path of {@code flow} in the overlay, or frees it for a negative {@code changeKbps}. */
-    void chargePath(Flow flow, PathRecord path, long changeKbps) {
-        getOutbox(flow.source.getDomain()).addLegIds(path.getFirstLegId()).addLegChangesKbps(changeKbps);
-        RouteRecord route = path.getRoute();
-        for (int index = 0; index < route.getLinksCount(); index++) {
-            ledger.reserve(route.getLinks(index), changeKbps);
-            getOutbox(topology.getToDomain(route.getLinks(index)))
-                    .addLegIds(route.getLegIds(index))
-                    .addLegChangesKbps(changeKbps);
+    /** Frees a real path in the overlay for a {@code sign} of -1, and takes that back for 1. */
+    void chargePath(Path path, long sign) {
+        long changeKbps = sign * path.bandwidthKbps;
+        getOutbox(path.direction.source.getDomain())
+                .addLegIds(path.getRecord().getFirstLegId())
+                .addLegChangesKbps(changeKbps);
+        Route route = path.route;
+        for (int hop = 0; route != null && hop < route.links.length; hop++) {
+            ledger.reserve(route.links[hop], changeKbps);
+            getOutbox(route.domains[hop + 1]).addLegIds(route.getLegId(hop)).addLegChangesKbps(changeKbps);
         }
+    }
+
+    /** Tells the new session of {@code domain} that {@code path} is free. */
+    void freeLegs(Path path, int domain) {
+        topology.visitLegs(
+                path.direction.source.getDomain(),
+                path.getRecord(),
+                domain,
+                legId -> getOutbox(domain).addLegIds(legId).addLegChangesKbps(-path.bandwidthKbps));
+    }
+
+    /** Returns whether {@code domain} may have a part of the risk, and could not name all legs on it. */
+    boolean isIncomplete(int domain) {
+        return parts[domain].isIncomplete
+                && (risk.hasSharedSrlg() || (risk.hasInteriorId() && risk.getDomain() == domain));
     }
 
     void applyReport(int domain, PlanReport report) {
         Part part = parts[domain];
         if (report.getState() != PlanReport.State.UNCHANGED) {
+            part.isIncomplete = hasAnswered(domain) ? part.isIncomplete : report.getIsIncomplete();
             part.hasAnswered = true;
             setState(domain, report.getState());
         }
@@ -205,6 +226,32 @@ final class Overlay {
         return view;
     }
 
+    /** Returns the flows that the risk may damage, some of them twice. */
+    ArrayDeque<Flow> listCandidateFlows() {
+        ArrayDeque<Flow> flows = new ArrayDeque<>();
+        for (Route route : parent.routes().getRoutes()) {
+            if (findParticipants(route) != 0) {
+                route.paths.forEach(path -> flows.add(path.flow));
+            }
+        }
+        for (Child child : parent.children().getAll()) {
+            if (!parts[child.number].brokenLegIds.isEmpty() || isFailedDomain(child.number)) {
+                child.ingressFlows.forEach(direction -> flows.add(direction.owner));
+            }
+        }
+        return flows;
+    }
+
+    List<Path> listBrokenPaths(Flow flow) {
+        List<Path> broken = new ArrayList<>(0);
+        for (Path path : flow.getPaths()) {
+            if (findParticipants(path) != 0) {
+                broken.add(path);
+            }
+        }
+        return broken;
+    }
+
     /** Returns the participants whose parts break {@code path}; none if the risk spares it. */
     long findParticipants(Path path) {
         return findParticipant(path.flow.source.getDomain(), path.getRecord().getFirstLegId())
@@ -237,13 +284,8 @@ final class Overlay {
         return HashCommon.murmurHash3(legId ^ salt);
     }
 
-    /** Returns the domain of the lowest bit of {@code participants}. */
-    int getFirstParticipantDomain(long participants) {
-        return participantDomains[Long.numberOfTrailingZeros(participants)];
-    }
-
-    boolean isParticipant(int domain) {
-        return parts[domain].participant != 0 || isFailedDomain(domain);
+    IntStream streamDomains(long participants) {
+        return BitSet.valueOf(new long[] {participants}).stream().map(bit -> participantDomains[bit]);
     }
 
     /** Forgets what the domain has reported down, and tells it that no activation follows. */
@@ -271,9 +313,7 @@ final class Overlay {
     BitSet findCommonCauses() {
         BitSet causes = new BitSet();
         causes.set(0, parts.length);
-        for (long remaining = failedParticipants; remaining != 0; remaining &= remaining - 1) {
-            causes.and(findCauses(getFirstParticipantDomain(remaining)));
-        }
+        streamDomains(failedParticipants).forEach(domain -> causes.and(findCauses(domain)));
         return causes;
     }
 

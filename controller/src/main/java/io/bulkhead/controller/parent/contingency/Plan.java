@@ -1,9 +1,11 @@
 package io.bulkhead.controller.parent.contingency;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.bulkhead.allocation.RelatedPaths;
+import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
-import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.DiversityGroup;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.LogBatch;
@@ -12,148 +14,283 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.update.PlannedCommits;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.protocol.PathRecord;
-import io.bulkhead.protocol.PlanCommand;
+import io.bulkhead.protocol.PlannedEntry;
 import io.bulkhead.protocol.Risk;
-import it.unimi.dsi.fastutil.ints.IntList;
+import io.bulkhead.routing.RankedHolds;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.PriorityQueue;
-import java.util.function.IntPredicate;
-import java.util.function.LongConsumer;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The entries for one risk, and their share of the overlay, the routes and the log. */
 final class Plan {
     final long id;
     final Overlay overlay;
-    final EntryTable entries = new EntryTable();
+    final PlanDemands demands;
+
+    /** The entries that have new paths. */
+    final RankedHolds<Entry> holds;
+
+    final Set<Entry> entriesWithoutPaths = new ObjectLinkedOpenHashSet<>();
+    final Map<Route, BrokenRoute> brokenRoutes = new LinkedHashMap<>();
+
+    /** By domain: the slots of the entries that have a hold there. */
+    final BitSet[] slotsByDomain;
+
+    /** The directions of the entries for which {@link Entry#isPlannable} holds. */
+    int plannableCount;
 
     private final ParentContext parent;
     private final PlannedCommits commits;
-    private final EntryIndex index;
-    private final ArrayDeque<Entry> staleEntries = new ArrayDeque<>();
-    private final BitSet lostRoutes = new BitSet();
+
+    /** By domain: the entries of all plans that it is a participant of. */
+    private final int[] reportedCounts;
+
+    private final Long2ObjectLinkedOpenHashMap<Entry> entriesByFlow = new Long2ObjectLinkedOpenHashMap<>();
+    private final List<@Nullable Entry> entriesBySlot = new ArrayList<>();
+    private final IntArrayList freeSlots = new IntArrayList();
+    private final Multiset<Route> newRoutes = HashMultiset.create();
+
+    /** The last known group of each member that an entry may avoid. A flow that has left its group no longer names it. */
+    private final Map<Flow, DiversityGroup> groupsByMember = new HashMap<>();
+
+    /** The flows that may need an entry; null until the domains have named the broken legs. */
+    private @Nullable ArrayDeque<Flow> unscannedFlows;
+
+    private final int[] stateCounts = new int[Entry.State.values().length];
     private final long createdNs;
-    private int refusalCursor;
     private boolean isClosed;
 
-    Plan(ParentContext parent, PlannedCommits commits, EntryIndex index, Risk risk, boolean isWhatIf) {
+    /** A what-if has no {@code exclusions}. */
+    Plan(
+            ParentContext parent,
+            PlannedCommits commits,
+            Risk risk,
+            @Nullable Exclusions exclusions,
+            int[] reportedCounts) {
         this.parent = parent;
         this.commits = commits;
-        this.index = index;
+        this.reportedCounts = reportedCounts;
         id = parent.counters().issueKey();
         createdNs = parent.getTimeNs();
-        overlay = new Overlay(parent, id, risk, isWhatIf);
+        overlay = new Overlay(parent, id, risk, exclusions == null);
+        holds = new RankedHolds<>(parent.topology().getDirectedLinkCount());
+        slotsByDomain = Stream.generate(BitSet::new)
+                .limit(parent.topology().getDomainCount())
+                .toArray(BitSet[]::new);
+        demands = new PlanDemands(parent, commits, this, exclusions);
+        parent.children().getAll().forEach(this::attachDomain);
     }
 
-    @Nullable
-    Entry findEntry(Flow flow) {
-        return index.findEntry(flow, this);
+    /** Gives the child's session, if it has one, the overlay without any new path. */
+    void attachDomain(Child child) {
+        if (child.getSession() != null) {
+            overlay.attachDomain(child.number, child.getSession());
+            getEntries()
+                    .forEach(entry -> entry.sides.forEach(
+                            side -> side.brokenPaths.forEach(path -> overlay.freeLegs(path, child.number))));
+        }
     }
 
-    /** Returns a new entry that needs a negotiation, or null if the plannable {@code flow} needs none. */
-    @Nullable
-    Entry addEntry(Flow flow) {
-        List<Path> paths = flow.getPaths();
-        long firstParticipants = overlay.findParticipants(paths.get(0));
-        long lastParticipants = paths.size() == 1 ? firstParticipants : overlay.findParticipants(paths.get(1));
-        long participants = firstParticipants | lastParticipants;
+    Collection<Entry> getEntries() {
+        return entriesByFlow.values();
+    }
+
+    Entry getEntry(int slot) {
+        return Objects.requireNonNull(entriesBySlot.get(slot));
+    }
+
+    int getSlotCount() {
+        return entriesBySlot.size();
+    }
+
+    /** Counts each direction of a flow. */
+    int countEntries(Entry.State state) {
+        return stateCounts[state.ordinal()];
+    }
+
+    void setState(Entry entry, Entry.State state) {
+        stateCounts[entry.state.ordinal()] -= entry.sides.size();
+        stateCounts[state.ordinal()] += entry.sides.size();
+        entry.state = state;
+    }
+
+    boolean isPopulated() {
+        return unscannedFlows != null && unscannedFlows.isEmpty();
+    }
+
+    /** Examines up to {@code maxCount} flows, once the domains have named the broken legs or missed their deadline. */
+    void populate(int maxCount, long nowNs) {
+        if (unscannedFlows == null) {
+            if (nowNs - createdNs < parent.getSettings().deadlineNs()
+                    && !parent.children().getAll().stream().allMatch(child -> overlay.hasAnswered(child.number))) {
+                return;
+            }
+            unscannedFlows = overlay.listCandidateFlows();
+        }
+        for (int count = 0; count < maxCount && !unscannedFlows.isEmpty(); count++) {
+            reviewFlow(unscannedFlows.remove());
+        }
+    }
+
+    /** Gives {@code flow}, which may have changed, a current entry if the risk would damage it. */
+    void reviewFlow(Flow flow) {
+        Entry entry = entriesByFlow.get(flow.key);
+        if (entry == null || !entry.isCurrent()) {
+            if (entry != null) {
+                removeEntry(entry);
+            }
+            if (unscannedFlows != null && !flow.isDeleteRequested()) {
+                addEntry(flow);
+            }
+        }
+        DiversityGroup group = flow.getGroup();
+        reviewMembers(group == null ? groupsByMember.remove(flow) : groupsByMember.put(flow, group));
+        reviewMembers(group);
+    }
+
+    /** A member's result is valid only for the paths that the other members had. */
+    private void reviewMembers(@Nullable DiversityGroup group) {
+        for (Flow member : group == null ? List.<Flow>of() : group.getMembers()) {
+            groupsByMember.put(member, group);
+            Entry entry = entriesByFlow.get(member.key);
+            if (entry != null && entry.demand != null && !entry.demand.relatedPaths.equals(getRelatedPaths(entry))) {
+                demands.restartEntry(entry, Entry.NO_DOMAIN);
+            }
+        }
+    }
+
+    private void addEntry(Flow flow) {
+        List<Path> brokenPaths = overlay.listBrokenPaths(flow);
+        if (brokenPaths.isEmpty()) {
+            return;
+        }
+        Entry entry =
+                new Entry(freeSlots.isEmpty() ? entriesBySlot.size() : freeSlots.topInt(), flow, brokenPaths, overlay);
         // A domain that names its legs as broken in every plan must not multiply the entries.
-        if (participants == 0
-                || findEntry(flow) != null
-                || !(overlay.isWhatIf
-                        || index.hasRoom(overlay, participants, RiskRanking.computeEntryBudget(parent)))) {
-            return null;
+        long budget = RiskRanking.computeEntryBudget(parent);
+        if (!overlay.isWhatIf
+                && overlay.streamDomains(entry.getParticipants())
+                        .allMatch(domain -> reportedCounts[domain] >= budget)) {
+            return;
         }
-        Entry entry = entries.addEntry(
-                this,
-                flow,
-                firstParticipants != 0 && lastParticipants != 0
-                        ? paths
-                        : List.of(paths.get(firstParticipants != 0 ? 0 : 1)));
-        entry.participants = overlay.isWhatIf ? 0 : participants;
-        index.addEntry(entry);
-        if (flow.getReverse() != null && !overlay.isWhatIf) {
-            entry.opposite = entries.addEntry(
-                    this,
-                    flow.getReverse(),
-                    entry.brokenPaths.stream()
-                            .map(path -> Objects.requireNonNull(findReversedPath(path)))
-                            .toList());
-            entry.opposite.opposite = entry;
-            entry.opposite.brokenPaths.forEach(path -> chargeOldPath(path, -1));
+        if (freeSlots.isEmpty()) {
+            entriesBySlot.add(entry);
+        } else {
+            entriesBySlot.set(freeSlots.popInt(), entry);
         }
-        entry.brokenPaths.forEach(path -> chargeOldPath(path, -1));
-        return entry;
+        entriesByFlow.put(flow.key, entry);
+        entriesWithoutPaths.add(entry);
+        chargeEntry(entry, 1);
+        demands.resumeEntry(entry);
     }
 
-    /** A what-if has one entry for both directions of a flow. */
-    private void chargeOldPath(Path path, long sign) {
-        overlay.chargePath(path.direction, path.getRecord(), sign * path.bandwidthKbps);
-        Path reversed = overlay.isWhatIf ? findReversedPath(path) : null;
-        if (reversed != null) {
-            overlay.chargePath(reversed.direction, reversed.getRecord(), sign * reversed.bandwidthKbps);
+    private void chargeEntry(Entry entry, int sign) {
+        stateCounts[Entry.State.IDLE.ordinal()] += sign * entry.sides.size();
+        plannableCount += entry.isPlannable ? sign * entry.sides.size() : 0;
+        overlay.streamDomains(entry.getParticipants()).forEach(domain -> reportedCounts[domain] += sign);
+        for (int index = 0; entry.isPlannable && index < entry.brokenRoutes.length; index++) {
+            BrokenRoute broken = brokenRoutes.computeIfAbsent(
+                    entry.brokenRoutes[index], route -> new BrokenRoute(route, overlay.findParticipants(route)));
+            broken.loadKbps += (long) sign * entry.bandwidthKbps;
+            if (broken.loadKbps == 0) {
+                brokenRoutes.remove(broken.route);
+            }
+        }
+        if (!isClosed) {
+            entry.sides.forEach(side -> side.brokenPaths.forEach(path -> overlay.chargePath(path, -sign)));
         }
     }
 
-    private static @Nullable Path findReversedPath(Path path) {
-        Flow reverse = path.flow.getReverse();
-        return reverse == null ? null : Path.findVersion(reverse.getPaths(), path.version);
+    private void removeEntry(Entry entry) {
+        if (!isClosed) {
+            demands.endDemand(entry);
+        }
+        clearResult(entry);
+        chargeEntry(entry, -1);
+        entriesByFlow.remove(entry.flow.key);
+        entriesWithoutPaths.remove(entry);
+        entriesBySlot.set(entry.slot, null);
+        freeSlots.add(entry.slot);
+    }
+
+    boolean hasEntry(Entry entry) {
+        return entriesBySlot.get(entry.slot) == entry;
     }
 
     /** Returns the survivor's reverse direction, and the paths that the flow's diversity group has after the failure. */
     RelatedPaths getRelatedPaths(Entry entry) {
-        Path survivor = entry.findSurvivor();
-        Path reversed = survivor == null ? null : findReversedPath(survivor);
+        Path reversed = entry.sides.size() == 1 ? null : entry.sides.get(1).findSurvivor();
         DiversityGroup group = entry.flow.getGroup();
-        List<RelatedPaths.GroupPath> groupPaths = new ArrayList<>();
+        List<RelatedPaths.GroupPath> groupPaths = new ArrayList<>(0);
         for (Flow member : group == null ? List.<Flow>of() : group.getMembers()) {
-            if (member != entry.flow) {
-                listPathsAfterFailure(member)
-                        .forEach(path -> groupPaths.add(new RelatedPaths.GroupPath(
-                                member.source.getDomain(), member.source.getNumber(), path)));
+            for (PathRecord path : member == entry.flow ? List.<PathRecord>of() : listPathsAfterFailure(member)) {
+                groupPaths.add(new RelatedPaths.GroupPath(member.source.getDomain(), member.source.getNumber(), path));
             }
         }
-        return new RelatedPaths(reversed == null ? List.of() : List.of(reversed.getRecord()), groupPaths);
+        return reversed == null && group == null
+                ? RelatedPaths.NONE
+                : new RelatedPaths(reversed == null ? List.of() : List.of(reversed.getRecord()), groupPaths);
     }
 
     private List<PathRecord> listPathsAfterFailure(Flow flow) {
-        Entry entry = findEntry(flow);
-        List<PathRecord> paths = new ArrayList<>(entry == null ? List.of() : entry.newPaths);
-        for (Path path : flow.getPaths()) {
-            if (entry == null || (path == entry.findSurvivor() && !entry.movesSurvivor())) {
-                paths.add(path.getRecord());
-            }
-        }
+        Entry entry = entriesByFlow.get(flow.key);
+        List<PathRecord> paths = new ArrayList<>(entry == null ? List.of() : entry.sides.get(0).newPaths);
+        (entry == null ? flow.getPaths() : entry.getKeptPaths(entry.sides.get(0)))
+                .forEach(path -> paths.add(path.getRecord()));
         return paths;
     }
 
-    /** Reserves the paths of a what-if's entry in the overlay. */
-    void setWhatIfPaths(Entry entry, List<PathRecord> paths, List<PathRecord> reversePaths) {
-        entry.newPaths = paths;
-        paths.forEach(path -> overlay.chargePath(entry.flow, path, entry.bandwidthKbps));
-        Flow reverse = entry.flow.getReverse();
-        if (reverse != null) {
-            reversePaths.forEach(path -> overlay.chargePath(reverse, path, entry.bandwidthKbps));
+    /** Confirms the holds under {@code holdKey}. Unless the plan is a what-if, it installs and logs the paths. */
+    void setResult(Entry entry, Step.Agreed agreed, long holdKey, BitSet domains, long nowNs) {
+        entry.hasNewPaths = true;
+        entry.movesSurvivor = entry.hasSurvivor && !agreed.keepsSurvivor();
+        chargeSurvivor(entry, -1);
+        PlannedEntry.Builder[] messages = new PlannedEntry.Builder[slotsByDomain.length];
+        for (int domain = domains.nextSetBit(0); domain >= 0; domain = domains.nextSetBit(domain + 1)) {
+            slotsByDomain[domain].set(entry.slot);
+            messages[domain] = PlannedEntry.newBuilder().setHoldKey(holdKey).setSlot(entry.slot);
         }
-        Path survivor = entry.findSurvivor();
-        if (survivor != null && entry.movesSurvivor()) {
-            chargeOldPath(survivor, -1);
+        List<Route> routes = new ArrayList<>(2);
+        for (Entry.Side side : entry.sides) {
+            side.newPaths = side.direction.isReverse() ? agreed.reversePaths() : agreed.newPaths();
+            if (!overlay.isWhatIf) {
+                installPaths(entry, side, routes, nowNs);
+                messages[side.direction.source.getDomain()].addIngresses(entry.createIngress(side));
+            }
         }
+        for (Route route : routes) {
+            for (int hop = 0; hop < route.links.length; hop++) {
+                messages[route.domains[hop + 1]].addRouteLabels(route.label).addEntryPorts(route.getPort(hop));
+            }
+        }
+        domains.stream().forEach(domain -> overlay.getOutbox(domain).addEntries(messages[domain]));
+        newRoutes.addAll(routes);
+        entry.setNewPaths(routes);
+        holds.add(entry);
+        entriesWithoutPaths.remove(entry);
     }
 
-    /** Installs the agreed paths as dormant routes, and logs them. The forward direction comes first. */
-    void setPaths(Entry entry, List<PathRecord> agreedPaths, long nowNs) {
-        List<PathRecord> paths = new ArrayList<>(agreedPaths.size());
-        List<Route> routes = new ArrayList<>(agreedPaths.size());
-        for (PathRecord agreed : agreedPaths) {
+    private void installPaths(Entry entry, Entry.Side side, List<Route> routes, long nowNs) {
+        List<PathRecord> paths = new ArrayList<>(2);
+        for (PathRecord agreed : side.newPaths) {
             PathRecord.Builder path = agreed.toBuilder()
                     .setVersion(
-                            entry.flow.isReverse()
-                                    ? Objects.requireNonNull(entry.opposite)
+                            side.direction.isReverse()
+                                    ? entry.sides
+                                            .get(0)
                                             .newPaths
                                             .get(paths.size())
                                             .getVersion()
@@ -165,196 +302,68 @@ final class Plan {
                 path.setRoute(route.record);
             }
             paths.add(path.build());
-            overlay.chargePath(entry.flow, agreed, entry.bandwidthKbps);
         }
-        entry.newPaths = List.copyOf(paths);
-        entry.newRoutes = List.copyOf(routes);
-        entry.state = Entry.State.VERIFYING;
-        entry.plannedNs = nowNs;
-        entries.setNewRoutes(entry);
-        if (!paths.isEmpty()) {
-            parent.batch().put(LogBatch.PLAN_ENTRY_TABLE, entry.getRecordKey(), entry.createRecord());
-            overlay.getOutbox(entry.flow.source.getDomain()).addIngresses(entry.createIngress());
-        }
+        side.newPaths = List.copyOf(paths);
+        parent.batch().put(LogBatch.PLAN_ENTRY_TABLE, side.getRecordKey(), entry.createRecord(id, side));
     }
 
-    void attachDomains() {
-        for (Child child : parent.children().getAll()) {
-            if (child.getSession() != null) {
-                attachDomain(child.number, child.getSession());
+    /** The overlay is the state after the repairs. So an entry that needs the capacity of a moved survivor is left to the engine. */
+    private void chargeSurvivor(Entry entry, int sign) {
+        for (Entry.Side side : entry.movesSurvivor && !isClosed ? entry.sides : List.<Entry.Side>of()) {
+            Path survivor = side.findSurvivor();
+            if (survivor != null) {
+                overlay.chargePath(survivor, sign);
             }
         }
     }
 
-    /** Gives a domain's new session the overlay, and its share of every entry. */
-    void attachDomain(int domain, Session session) {
-        removeStaleEntries(Integer.MAX_VALUE);
-        overlay.attachDomain(domain, session);
-        PlanCommand.Builder command = overlay.getOutbox(domain);
-        entries.liveSlots.stream().mapToObj(entries::getEntry).forEach(entry -> {
-            int source = entry.flow.source.getDomain();
-            entry.brokenPaths.forEach(path -> visitLegs(
-                    source,
-                    path.getRecord(),
-                    domain,
-                    legId -> command.addLegIds(legId).addLegChangesKbps(-entry.bandwidthKbps)));
-            entry.newPaths.forEach(path -> visitLegs(
-                    source, path, domain, legId -> command.addLegIds(legId).addLegChangesKbps(entry.bandwidthKbps)));
-            if (source == domain && !entry.newPaths.isEmpty()) {
-                command.addIngresses(entry.createIngress());
+    void clearResult(Entry entry) {
+        if (holds.remove(entry)) {
+            entriesWithoutPaths.add(entry);
+            chargeSurvivor(entry, 1);
+            for (BitSet slots : slotsByDomain) {
+                slots.clear(entry.slot);
             }
-        });
-    }
-
-    private void visitLegs(int source, PathRecord path, int domain, LongConsumer visitor) {
-        parent.topology().visitLegs(source, path, domain, visitor);
-    }
-
-    /** Keeps the entry from firing. Its flow gets another once {@link #removeStaleEntries} has removed it. */
-    void invalidateEntry(Entry entry) {
-        if (entry.isLive()) {
-            entries.markStale(entry);
-            staleEntries.add(entry);
-            if (entry.opposite != null) {
-                invalidateEntry(entry.opposite);
+            for (Route route : entry.newRoutes) {
+                newRoutes.remove(route);
+                commits.releaseRoute(route);
             }
-        }
-    }
-
-    void invalidateSlots(IntPredicate isInvalid) {
-        for (int slot = entries.liveSlots.nextSetBit(0); slot >= 0; slot = entries.liveSlots.nextSetBit(slot + 1)) {
-            if (isInvalid.test(slot)) {
-                invalidateEntry(entries.getEntry(slot));
-            }
-        }
-    }
-
-    /** Invalidates matching entries, the least urgent first, until they have freed {@code excessKbps}. */
-    void freeCapacity(long excessKbps, IntPredicate usesCapacity) {
-        long remainingKbps = excessKbps;
-        PriorityQueue<Entry> candidates = new PriorityQueue<>(
-                Entry.BY_URGENCY.thenComparingInt(entry -> entry.slot).reversed());
-        entries.committableSlots.stream().filter(usesCapacity).forEach(slot -> candidates.add(entries.getEntry(slot)));
-        while (remainingKbps > 0 && !candidates.isEmpty()) {
-            Entry entry = candidates.remove();
-            remainingKbps -= entry.isLive() ? entry.bandwidthKbps : 0;
-            invalidateEntry(entry);
-        }
-    }
-
-    /** Invalidates the entries that would use a route which has failed or was removed. */
-    void invalidateRoutes(IntList labels) {
-        lostRoutes.clear();
-        labels.forEach((int label) -> {
-            int routeIndex = entries.findRouteIndex(label);
-            if (routeIndex != EntryTable.NO_ROUTE) {
-                lostRoutes.set(routeIndex);
-            }
-        });
-        invalidateRouteIndexes(lostRoutes);
-    }
-
-    void invalidateRouteIndexes(BitSet routeIndexes) {
-        if (!routeIndexes.isEmpty()) {
-            invalidateSlots(slot -> entries.hasNewRouteIn(slot, routeIndexes));
-        }
-    }
-
-    /** Returns whether an activation would reject the new routes of {@code entry} for a link or a transit domain. */
-    boolean hasUnusableRoute(Entry entry) {
-        BitSet domains = findAvoidedDomains();
-        for (Route route : entry.newRoutes) {
-            for (int hop = 0; hop < route.links.length; hop++) {
-                if (!parent.network().isUsable(route.links[hop] >> 1)
-                        || (hop > 0 && domains.get(parent.topology().getFromDomain(route.links[hop])))) {
-                    return true;
+            for (Entry.Side side : entry.sides) {
+                if (!overlay.isWhatIf) {
+                    parent.batch().delete(LogBatch.PLAN_ENTRY_TABLE, side.getRecordKey());
                 }
+                side.newPaths = List.of();
             }
+            entry.setNewPaths(List.of());
         }
-        return false;
+        setState(entry, Entry.State.IDLE);
+        entry.hasNewPaths = false;
+        entry.movesSurvivor = false;
+        entry.refusal = null;
     }
 
-    private BitSet findAvoidedDomains() {
-        BitSet domains = (BitSet) parent.network()
-                .addDrainedDomains(parent.trust().getExcludedDomains())
-                .clone();
-        parent.trust().getLastResorts().stream()
-                .filter(parent.trust()::isSuspect)
-                .forEach(domains::set);
-        return domains;
-    }
-
-    /** Returns the indexes of the routes with a drained or faulty link, or a transit domain that is excluded, drained or suspect. */
-    BitSet findAvoidedRoutes() {
-        BitSet domains = findAvoidedDomains();
-        BitSet links = (BitSet) parent.network().getDrainedLinks().clone();
-        links.or(parent.trust().getLinkFaults().getFaultyLinks());
-        BitSet routes = links.isEmpty() ? new BitSet() : entries.findRoutes(link -> links.get(link >> 1));
-        for (int route = 0; !domains.isEmpty() && route < entries.routes.size(); route++) {
-            for (int offset = entries.firstLinks.getInt(route) + 1;
-                    offset < entries.firstLinks.getInt(route + 1);
-                    offset++) {
-                if (domains.get(parent.topology().getFromDomain(entries.links.getInt(offset)))) {
-                    routes.set(route);
-                }
-            }
-        }
-        return routes;
-    }
-
-    /** Examines the next {@code count} refusals in turn, and invalidates those that were planned before {@code minPlannedNs}. */
-    void invalidateOldRefusals(int count, long minPlannedNs) {
-        for (int examined = 0; examined < count; examined++) {
-            int slot = entries.refusedSlots.nextSetBit(refusalCursor);
-            refusalCursor = slot + 1;
-            if (slot >= 0 && entries.getEntry(slot).plannedNs < minPlannedNs) {
-                invalidateEntry(entries.getEntry(slot));
-            }
+    /** Restarts the entries that would use one of {@code routes}, which have failed or were removed. */
+    void onRoutesLost(Set<Route> routes) {
+        if (routes.stream().anyMatch(newRoutes::contains)) {
+            demands.restartEntries(
+                    entry -> Arrays.stream(entry.newRoutes).anyMatch(routes::contains), Entry.ANY_DOMAIN);
         }
     }
 
-    /** A domain can make routes obsolete at will, so a plan has a minimum lifetime. */
-    boolean needsRebuild(long nowNs) {
-        return entries.isMostlyObsolete()
-                && nowNs - createdNs >= 30 * parent.getSettings().deadlineNs();
-    }
-
-    boolean hasStaleEntries() {
-        return !staleEntries.isEmpty();
-    }
-
-    /** Returns the number that it has removed. */
-    int removeStaleEntries(int maxCount) {
-        int count = Math.min(maxCount, staleEntries.size());
-        for (int removed = 0; removed < count; removed++) {
-            removeEntry(staleEntries.remove());
-        }
-        return count;
-    }
-
-    private void removeEntry(Entry entry) {
-        if (!isClosed) {
-            entry.brokenPaths.forEach(path -> chargeOldPath(path, 1));
-            entry.newPaths.forEach(path -> overlay.chargePath(entry.flow, path, -entry.bandwidthKbps));
-            overlay.getOutbox(entry.flow.source.getDomain()).addRemovedSlots(entry.slot);
-        }
-        entry.newRoutes.forEach(commits::releaseRoute);
-        if (!entry.newPaths.isEmpty()) {
-            parent.batch().delete(LogBatch.PLAN_ENTRY_TABLE, entry.getRecordKey());
-        }
-        entries.removeEntry(entry);
-        if (!entry.flow.isReverse()) {
-            index.removeEntry(entry);
-        }
-    }
-
-    /** Ends the plan in the domains. It is gone once its stale entries are. */
+    /** Ends the plan and its holds in the domains. {@link #removeEntries} must follow. */
     void close() {
         isClosed = true;
-        invalidateSlots(slot -> true);
         parent.children()
                 .getAll()
                 .forEach(child -> overlay.getOutbox(child.number).setCloses(true));
         overlay.sendCommands();
+    }
+
+    /** Removes up to {@code maxCount} entries of a closed plan, and returns whether none is left. */
+    boolean removeEntries(int maxCount) {
+        for (int count = 0; count < maxCount && !entriesByFlow.isEmpty(); count++) {
+            removeEntry(entriesByFlow.get(entriesByFlow.firstLongKey()));
+        }
+        return entriesByFlow.isEmpty();
     }
 }

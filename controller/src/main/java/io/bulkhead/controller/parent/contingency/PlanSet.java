@@ -1,320 +1,279 @@
 package io.bulkhead.controller.parent.contingency;
 
-import com.google.common.collect.Iterables;
-import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
-import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.Risk;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the risks to plan for, and keeps their plans current in the time that real updates leave. */
+/** Has a plan for each selected risk, and tells the plans what has changed. */
 final class PlanSet implements RouteTable.Listener {
-    private static final int MAX_PLAN_COUNT = 64;
-
-    /** A risk is worth a plan if it carries one in this many flows. */
-    private static final int FLOWS_PER_AFFECTED_FLOW = 25;
-
-    private static final long SELECTION_INTERVAL_NS = 100 * Timing.MS;
-
-    private static final int MAX_CHANGES_PER_STEP = 1_024;
-
-    /** Each changed flow is looked up in each plan. */
-    private static final int MAX_LOOKUPS_PER_STEP = 16_384;
-
-    /** The plan of the largest risk is not paced, since it is worth a short delay of operators' requests. */
-    private static final int LARGEST_PLAN_ATTEMPT_COUNT = 16_384;
-
-    /** The next plan opens before the others have started all their entries, since a domain can delay each opening by a deadline. */
-    private static final int BUDGET_PER_UNSTARTED_ENTRY = 16;
-
     /** A message costs far more than a request in it, so only the largest plan is built without this pause between steps. */
-    private static final long STEP_INTERVAL_NS = 100 * Timing.MS;
+    private static final long STEP_INTERVAL_NS = 50 * Timing.MS;
 
-    /** While plans are built, a longer pause would make bursts that delay real work. */
-    private static final long BUILDING_STEP_INTERVAL_NS = 25 * Timing.MS;
+    /** The negotiations of all plans at a time, so their rate falls with the load. A failure waits behind them in every queue. */
+    private static final int MAX_RUNNING_COUNT = 250;
 
-    private static final int MAX_SCANNED_PER_STEP = 4_096;
+    /** For each negotiation: the flows that a step may look up in a plan, and the entries of closed plans that it may remove. */
+    private static final int LOOKUPS_PER_START = 64;
+
+    private static final int REMOVALS_PER_START = 4;
+
+    /** While real work is waiting, plans get one part in this many. A domain can cause that, so it is not 0. */
+    private static final int BUSY_DIVISOR = 10;
+
+    /** The first negotiations of the largest plan are not paced, since it is worth a short delay of operators' requests. */
+    private static final int MAX_UNPACED_COUNT = 16_384;
+
+    /** A bulk load or a storm changes flows more often than this. */
+    private static final long BULK_CHANGE_INTERVAL_NS = 200_000;
+
+    /** If most domains acknowledge later than this, their machines are saturated. Dormant hops alone wait 120 ms for their batch. */
+    private static final long MAX_LAG_NS = 250 * Timing.MS;
 
     final RiskRanking ranking;
-
     private final ParentContext parent;
     private final UpdateEngine engine;
-    private final EntryIndex index = new EntryIndex();
-    private final PlanPacer pacer;
 
     /** By plan ID, in the order of their creation. */
-    private final Long2ObjectLinkedOpenHashMap<PlanBuilder> builders = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<Plan> plans = new Long2ObjectLinkedOpenHashMap<>();
 
-    private final List<Plan> closedPlans = new ArrayList<>();
-    private final IntArrayList lostLabels = new IntArrayList();
+    private final ArrayDeque<Plan> closedPlans = new ArrayDeque<>();
+    private final ObjectLinkedOpenHashSet<Flow> changedFlows = new ObjectLinkedOpenHashSet<>();
+    private final Set<Route> lostRoutes = new ObjectLinkedOpenHashSet<>();
+    private final Exclusions exclusions;
+    private final int[] reportedCounts;
 
     /** By domain: the earliest time at which it may again cause work in proportion to the size of a plan. */
     private final long[] nextAttachmentsNs;
 
+    private @Nullable Plan largestPlan;
+
+    /** The negotiations that the largest plan may still start without pacing. */
+    private int unpacedCount;
+
+    private int largestFlowCount;
+
+    /** Each change of a flow adds to a backlog that drains in real time. */
+    private long backlogEndNs;
+
     private long selectedNs;
     private long nextStepNs;
-
-    /** The ID of the last largest plan whose negotiations had all ended at some time. */
-    private long builtPlanId;
-
-    /** The plan of the largest risk, as of the last selection. */
-    private long largestPlanId;
-
-    /** The index of the plan whose changed flows are negotiated first. */
-    private int turn;
 
     PlanSet(ParentContext parent, UpdateEngine engine) {
         this.parent = parent;
         this.engine = engine;
+        exclusions = new Exclusions(parent);
         ranking = new RiskRanking(parent);
-
         selectedNs = parent.getTimeNs();
-        pacer = new PlanPacer(parent, engine.failures);
         nextStepNs = selectedNs;
-        nextAttachmentsNs = new long[parent.topology().getDomainCount()];
+        backlogEndNs = selectedNs;
+        reportedCounts = new int[parent.topology().getDomainCount()];
+        nextAttachmentsNs = new long[reportedCounts.length];
         Arrays.fill(nextAttachmentsNs, selectedNs);
         parent.routes().addListener(this);
         parent.flows().addChangeListener(flow -> {
-            pacer.onFlowChanged(flow, parent.getTimeNs());
-            if (!builders.isEmpty()) {
-                index.onFlowChanged(flow);
+            long nowNs = parent.getTimeNs();
+            backlogEndNs =
+                    Math.min(Math.max(backlogEndNs, nowNs) + BULK_CHANGE_INTERVAL_NS, nowNs + 4 * STEP_INTERVAL_NS);
+            if (!plans.isEmpty()) {
+                changedFlows.add(flow.owner);
             }
         });
     }
 
-    Collection<PlanBuilder> getBuilders() {
-        return builders.values();
+    Collection<Plan> getPlans() {
+        return plans.values();
     }
 
     @Nullable
-    PlanBuilder findBuilder(long planId) {
-        return builders.get(planId);
+    Plan findPlan(long planId) {
+        return plans.get(planId);
     }
 
-    List<Plan> listDamagedPlans() {
-        return builders.values().stream()
-                .map(builder -> builder.plan)
-                .filter(plan -> plan.overlay.isDamaged())
-                .toList();
-    }
-
-    /** Includes the flows at risk that have no live entry in {@code plan}, unless the budget denied them one. */
-    Stream<Flow> streamUnplannedFlows(Plan plan) {
-        return Stream.of(
-                        plan.entries.staleSlots.stream().mapToObj(slot -> plan.entries.getEntry(slot).flow.owner),
-                        index.getUnplannedFlows().stream().filter(flow -> plan.findEntry(flow) == null),
-                        builders.get(plan.id).unplannableFlows.stream())
-                .flatMap(flows -> flows);
+    @Nullable
+    Plan findPlan(Risk risk) {
+        return getPlans().stream()
+                .filter(plan -> plan.overlay.risk.equals(risk))
+                .findAny()
+                .orElse(null);
     }
 
     @Override
     public void onPlannedRouteLost(Route route) {
-        lostLabels.add(route.label);
+        lostRoutes.add(route);
     }
 
-    /** Keeps the entries from firing whose flows or routes have changed. */
-    void invalidateEntries() {
-        index.invalidateChangedFlows();
-        if (!lostLabels.isEmpty()) {
-            builders.values().forEach(builder -> builder.plan.invalidateRoutes(lostLabels));
-            lostLabels.clear();
+    /** Returns whether {@code plan} has a result for each present flow that its risk would move. */
+    boolean isCurrent(Plan plan) {
+        reviewRoutes();
+        return changedFlows.isEmpty()
+                && plan.demands.isComplete()
+                && plan.getEntries().stream()
+                        .allMatch(entry ->
+                                entry.isPlannable || entry.flow.getSpec().getPinned());
+    }
+
+    /** Must precede the admission of {@code plan}, and the step that sends its Activate. */
+    void refreshPlan(Plan plan, long nowNs) {
+        changedFlows.forEach(plan::reviewFlow);
+        reviewRoutes();
+        plan.demands.requestMissingHolds(nowNs);
+    }
+
+    private void reviewRoutes() {
+        if (!lostRoutes.isEmpty()) {
+            Set<Route> routes = new ObjectLinkedOpenHashSet<>(lostRoutes);
+            lostRoutes.clear();
+            getPlans().forEach(plan -> plan.onRoutesLost(routes));
+        }
+        if (exclusions.refresh()) {
+            getPlans().forEach(plan -> plan.demands.restartEntries(exclusions::isViolatedBy, Entry.ANY_DOMAIN));
         }
     }
 
     void closePlan(Plan plan) {
-        Objects.requireNonNull(builders.remove(plan.id)).abandonAttempts(attempt -> true);
+        plans.remove(plan.id);
         plan.close();
         closedPlans.add(plan);
     }
 
-    /** {@link #invalidateEntries} must have run at the start of the step, when the changed flows were logged. */
     void advancePlans(long nowNs) {
-        if (nowNs >= nextStepNs || isBuildingLargestPlan()) {
-            nextStepNs = nowNs + (countUnstartedEntries() > 0 ? BUILDING_STEP_INTERVAL_NS : STEP_INTERVAL_NS);
-            runStep(nowNs);
-        }
-        builders.values().forEach(builder -> builder.plan.overlay.sendCommands());
-    }
-
-    private boolean isBuildingLargestPlan() {
-        PlanBuilder largest = builders.get(largestPlanId);
-        if (largest == null || (largest.hasStartedAll() && largest.getAttemptCount() == 0)) {
-            builtPlanId = largestPlanId;
-        }
-        return builtPlanId != largestPlanId;
-    }
-
-    private void runStep(long nowNs) {
-        if (pacer.mayPlan(nowNs)) {
+        boolean isBulk = backlogEndNs > nowNs + STEP_INTERVAL_NS;
+        boolean isBusy = isBulk
+                || engine.failures.hasRecentFailure(nowNs)
+                || engine.getUpdateCount() > parent.getSettings().busyUpdateCount()
+                || parent.deadlines().getMedianLagNs() > MAX_LAG_NS;
+        if (nowNs >= nextStepNs) {
+            nextStepNs = nowNs + STEP_INTERVAL_NS;
+            int maxStartCount = MAX_RUNNING_COUNT / (isBusy ? BUSY_DIVISOR : 1);
             attachDomains(nowNs);
-            if (removeStaleEntries()) {
-                selectRisks(nowNs);
-                startAttempts(nowNs);
-            } else {
-                nextStepNs = nowNs;
+            reviewRoutes();
+            reviewFlows(LOOKUPS_PER_START * maxStartCount);
+            if (!closedPlans.isEmpty() && closedPlans.element().removeEntries(REMOVALS_PER_START * maxStartCount)) {
+                closedPlans.remove();
             }
+            if (!isBulk || nowNs - selectedNs > 5 * parent.getSettings().deadlineNs()) {
+                selectedNs = nowNs;
+                selectRisks(nowNs);
+            }
+            startDemands(maxStartCount, nowNs);
+        } else if (!isBusy) {
+            buildLargestPlan(nowNs);
         }
-        builders.values().forEach(builder -> builder.advanceAttempts(nowNs));
+        getPlans().forEach(plan -> plan.overlay.sendCommands());
     }
 
     private void attachDomains(long nowNs) {
         for (Child child : parent.children().getAll()) {
-            Session session = child.getSession();
-            if (session != null
-                    && !builders.isEmpty()
+            if (child.getSession() != null
+                    && !plans.isEmpty()
                     && nowNs >= nextAttachmentsNs[child.number]
-                    && !builders.get(builders.firstLongKey()).plan.overlay.isAttached(child.number)) {
+                    && !plans.get(plans.firstLongKey()).overlay.isAttached(child.number)) {
                 nextAttachmentsNs[child.number] =
                         nowNs + 10 * parent.getSettings().deadlineNs();
-                builders.values().stream()
-                        .filter(builder -> !builder.plan.overlay.isAttached(child.number))
-                        .forEach(builder -> builder.plan.attachDomain(child.number, session));
+                getPlans().stream()
+                        .filter(plan -> !plan.overlay.isAttached(child.number))
+                        .forEach(plan -> plan.attachDomain(child));
             }
         }
     }
 
-    /** Returns whether none is left. Until then the overlays are wrong. */
-    private boolean removeStaleEntries() {
-        int budget = MAX_CHANGES_PER_STEP;
-        for (PlanBuilder builder : builders.values()) {
-            budget -= builder.plan.removeStaleEntries(budget);
+    private void reviewFlows(int maxLookupCount) {
+        for (int count = Math.min(changedFlows.size(), maxLookupCount / Math.max(1, plans.size()));
+                count > 0;
+                count--) {
+            Flow flow = changedFlows.removeFirst();
+            getPlans().forEach(plan -> plan.reviewFlow(flow));
+            // An entry needs the flow's record in the log, and no notice follows that.
+            if (!flow.isLogged()) {
+                changedFlows.add(flow);
+            }
         }
-        for (Plan plan : closedPlans) {
-            budget -= plan.removeStaleEntries(budget);
-        }
-        closedPlans.removeIf(plan -> plan.entries.getEntryCount() == 0);
-        return budget > 0;
     }
 
-    /** Opens one plan at a time, and closes those whose risks have become small. */
+    /** Closes the plans whose risks have become small, and opens one plan when the others have nearly been built. */
     private void selectRisks(long nowNs) {
-        if (nowNs - selectedNs < SELECTION_INTERVAL_NS) {
-            return;
-        }
-        selectedNs = nowNs;
-        Settings settings = parent.getSettings();
-        int flowCount = RiskRanking.countFlows(parent);
-        int minFlowCount = Math.max(settings.minPlannedFlowCount(), flowCount / FLOWS_PER_AFFECTED_FLOW);
-        Map<Risk, PlanBuilder> unselectedPlans = new LinkedHashMap<>();
-        builders.values().forEach(builder -> unselectedPlans.put(builder.plan.overlay.risk, builder));
-        long budget = RiskRanking.computeEntryBudget(parent);
-        boolean hasBacklog = countUnstartedEntries() > budget / BUDGET_PER_UNSTARTED_ENTRY;
-        PlanBudget admitted =
-                new PlanBudget(budget, !parent.topology().getInventory().hasPlanBudget());
-        Risk largest = null;
-        RiskRanking.RankedRisk missing = null;
-        // The lower threshold keeps a plan from coming and going with a few flows.
-        for (RiskRanking.RankedRisk ranked :
-                Iterables.limit(ranking.listCandidates(minFlowCount - minFlowCount / 4), MAX_PLAN_COUNT)) {
-            PlanBuilder builder = unselectedPlans.get(ranked.risk());
-            if ((builder == null && ranked.flowCount() < minFlowCount) || !admitted.tryAdmit(ranked)) {
-                continue;
-            }
-            largest = largest == null ? ranked.risk() : largest;
-            if (builder != null && !builder.plan.needsRebuild(nowNs) && !builder.isOutgrown(ranked.flowCount())) {
-                unselectedPlans.remove(ranked.risk());
-            } else if (missing == null
-                    && (!hasBacklog || Objects.equals(ranked.risk(), largest))
-                    && mayOpen(ranked.risk(), nowNs)) {
-                missing = ranked;
-            }
-        }
-        unselectedPlans.values().forEach(builder -> closePlan(builder.plan));
-        if (missing != null) {
-            openPlan(missing);
-        }
-        for (PlanBuilder builder : builders.values()) {
-            if (Objects.equals(builder.plan.overlay.risk, largest)) {
-                largestPlanId = builder.plan.id;
-            }
-        }
-    }
-
-    /** A domain that keeps naming new risks gets few plans. */
-    private boolean mayOpen(Risk risk, long nowNs) {
-        return !risk.hasInteriorId()
-                || parent.children().getChild(risk.getDomain()).planLimit.tryAcquire(nowNs);
-    }
-
-    private void openPlan(RiskRanking.RankedRisk ranked) {
-        Plan plan = new Plan(parent, engine.plannedCommits, index, ranked.risk(), false);
-        PlanBuilder builder = new PlanBuilder(parent, engine.plannedCommits, plan, ranked.flowCount(), flow -> null);
-        builder.setRoundListener(pacer::onRoundAnswered);
-        builders.put(plan.id, builder);
-        plan.attachDomains();
-    }
-
-    private long countUnstartedEntries() {
-        return builders.values().stream()
-                .mapToLong(PlanBuilder::countUnstartedEntries)
+        Map<Risk, Plan> unselectedPlans = new LinkedHashMap<>();
+        getPlans().forEach(plan -> unselectedPlans.put(plan.overlay.risk, plan));
+        List<RiskRanking.RankedRisk> selected = ranking.selectRisks(unselectedPlans::containsKey);
+        selected.forEach(ranked -> unselectedPlans.remove(ranked.risk()));
+        unselectedPlans.values().forEach(this::closePlan);
+        // A domain can delay the population of each plan by a deadline, so several may wait for that.
+        long backlog = getPlans().stream()
+                .mapToLong(plan -> plan.demands.getQueuedCount() + (plan.isPopulated() ? 0 : MAX_RUNNING_COUNT))
                 .sum();
-    }
-
-    private void startAttempts(long nowNs) {
-        int maxCount = MAX_LOOKUPS_PER_STEP / Math.max(1, builders.size());
-        for (int count = 0; count < maxCount; count++) {
-            Flow flow = index.pollUnplannedFlow();
-            if (flow == null) {
+        for (RiskRanking.RankedRisk ranked :
+                backlog > 8 * MAX_RUNNING_COUNT ? selected.stream().limit(1).toList() : selected) {
+            Risk risk = ranked.risk();
+            // A domain that keeps naming new risks gets few plans.
+            if (findPlan(risk) == null
+                    && (!risk.hasInteriorId()
+                            || parent.children()
+                                    .getChild(risk.getDomain())
+                                    .planLimit
+                                    .tryAcquire(nowNs))) {
+                Plan plan = new Plan(parent, engine.plannedCommits, risk, exclusions, reportedCounts);
+                plans.put(plan.id, plan);
                 break;
             }
-            builders.values().forEach(builder -> builder.addFlow(flow));
-            nextStepNs = count + 1 < maxCount ? nextStepNs : nowNs;
         }
-        boolean hasScanned = false;
-        for (PlanBuilder builder : builders.values()) {
-            if (builder.plan.id == largestPlanId) {
-                builder.populateIfDue(Integer.MAX_VALUE, nowNs);
-            } else if (!hasScanned) {
-                hasScanned = builder.populateIfDue(MAX_SCANNED_PER_STEP, nowNs);
-            }
-        }
-        if (builders.isEmpty() || !parent.routes().hasRoomForPlans()) {
-            return;
-        }
-        PlanBuilder largest = builders.getOrDefault(largestPlanId, builders.get(builders.firstLongKey()));
-        largest.startInitialAttempts(
-                Math.min(
-                        LARGEST_PLAN_ATTEMPT_COUNT - largest.getAttemptCount(),
-                        parent.getSettings().maxStartsPerStep()),
-                nowNs);
-        // A domain can cause any number of changes, so they have priority for only a part of the allowance.
-        int budget = pacer.takeAllowance(engine.getUpdateCount(), nowNs);
-        budget -= largest.startChangeAttempts(budget / 2, nowNs);
-        if (largest.countUnstartedEntries() > 0) {
-            // The other plans yield to it, but do not stop, since a domain can hold up its negotiations.
-            budget /= 4;
-        }
-        budget -= startChangeAttempts(budget / 2, nowNs);
-        for (PlanBuilder builder : builders.values()) {
-            budget -= builder.startInitialAttempts(budget, nowNs);
-        }
-        startChangeAttempts(budget, nowNs);
+        Plan largest = selected.isEmpty() ? null : findPlan(selected.get(0).risk());
+        int flowCount = largest == null ? 0 : selected.get(0).flowCount();
+        largestFlowCount = largest == largestPlan ? largestFlowCount : 0;
+        unpacedCount = (largest == largestPlan ? unpacedCount : 0) + 2 * Math.max(0, flowCount - largestFlowCount);
+        largestFlowCount = Math.max(largestFlowCount, flowCount);
+        largestPlan = largest;
     }
 
-    /** The plans take turns. Returns the number of negotiations. */
-    private int startChangeAttempts(int maxCount, long nowNs) {
-        List<PlanBuilder> all = List.copyOf(builders.values());
-        int count = 0;
-        for (int visited = 0; visited < all.size() && count < maxCount; visited++) {
-            turn = (turn + 1) % all.size();
-            count += all.get(turn).startChangeAttempts(maxCount - count, nowNs);
+    /** The plans with the fewest queued entries come first, so one that is being built does not delay the changes of the others. */
+    private void startDemands(int maxCount, long nowNs) {
+        getPlans().stream()
+                .filter(plan -> !plan.isPopulated())
+                .limit(2)
+                .forEach(plan -> plan.populate(LOOKUPS_PER_START * maxCount / 2, nowNs));
+        int runningCount = getPlans().stream()
+                .mapToInt(plan -> plan.demands.getRunningCount())
+                .sum();
+        int remainingCount = parent.routes().hasRoomForPlans()
+                ? Math.max(maxCount - runningCount, MAX_RUNNING_COUNT / BUSY_DIVISOR)
+                : 0;
+        for (Plan plan : getPlans().stream()
+                .sorted(Comparator.comparingInt(candidate -> candidate.demands.getQueuedCount()))
+                .toList()) {
+            remainingCount -= plan.demands.advanceDemands(remainingCount, nowNs);
         }
-        return count;
+    }
+
+    private void buildLargestPlan(long nowNs) {
+        Plan plan = largestPlan;
+        if (plan != null
+                && unpacedCount > 0
+                && plans.containsKey(plan.id)
+                && parent.routes().hasRoomForPlans()
+                && (!plan.isPopulated()
+                        || plan.demands.getQueuedCount() + plan.demands.getRunningCount() > MAX_RUNNING_COUNT
+                        || changedFlows.size() > MAX_RUNNING_COUNT)) {
+            reviewFlows(LOOKUPS_PER_START * MAX_RUNNING_COUNT);
+            plan.populate(LOOKUPS_PER_START * MAX_RUNNING_COUNT, nowNs);
+            int maxStartCount = Math.min(
+                    parent.getSettings().maxStartsPerStep(), MAX_UNPACED_COUNT - plan.demands.getRunningCount());
+            unpacedCount -=
+                    plan.demands.advanceDemands(changedFlows.size() > MAX_RUNNING_COUNT ? 0 : maxStartCount, nowNs);
+        }
     }
 }

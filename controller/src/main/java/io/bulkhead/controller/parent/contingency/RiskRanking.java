@@ -18,15 +18,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Ranks the risks by the flows that they carry. A link in an SRLG fails with it, and is no risk of its own. */
 final class RiskRanking {
+    /** A risk is worth a plan if it carries one in this many flows. */
+    private static final int FLOWS_PER_AFFECTED_FLOW = 25;
+
     /** One domain's word decides only this many of the candidates. */
-    static final int MAX_RISKS_PER_DOMAIN = 8;
+    private static final int MAX_RISKS_PER_DOMAIN = 8;
 
     // An honest domain sends a list every 2 s while its load changes, and otherwise every 30 s.
     private static final int CHANGE_BURST_COUNT = 32;
     private static final long CHANGE_INTERVAL_NS = 15_000 * Timing.MS;
+
+    private static final Comparator<RankedRisk> LARGEST_FIRST = Comparator.comparingInt(risk -> -risk.flowCount());
 
     record RankedRisk(Risk risk, int flowCount) {}
 
@@ -46,7 +52,7 @@ final class RiskRanking {
     }
 
     /** Returns the number of flows that the budget of entries is a multiple of. */
-    static int countFlows(ParentContext parent) {
+    private static int countFlows(ParentContext parent) {
         return parent.flows().countFlows(FlowState.INSTALLED) + parent.flows().countFlows(FlowState.REFUSED);
     }
 
@@ -75,13 +81,30 @@ final class RiskRanking {
         }
     }
 
-    /** As {@link #listRisks}. The interior risks of one domain get at most one entry for each direction of a flow. */
-    List<RankedRisk> listCandidates(int minFlowCount) {
-        return listRisks(
-                minFlowCount,
-                parent.children().getAll().stream()
-                        .mapToInt(child -> child.ingressFlows.size())
-                        .sum());
+    /**
+     * Returns the risks that get a plan, the largest first. The parent cannot check an interior risk, so that gets only
+     * the budget that the others leave, and that of smaller risks on its own domain's links.
+     */
+    List<RankedRisk> selectRisks(Predicate<Risk> hasPlan) {
+        int minFlowCount =
+                Math.max(parent.getSettings().minPlannedFlowCount(), countFlows(parent) / FLOWS_PER_AFFECTED_FLOW);
+        int directionCount = parent.children().getAll().stream()
+                .mapToInt(child -> child.ingressFlows.size())
+                .sum();
+        // The lower threshold keeps a plan from coming and going with a few flows.
+        List<RankedRisk> candidates = listRisks(minFlowCount - minFlowCount / 4, directionCount);
+        candidates.removeIf(ranked -> ranked.flowCount() < minFlowCount && !hasPlan.test(ranked.risk()));
+        candidates.sort(Comparator.comparing(ranked -> ranked.risk().hasInteriorId()));
+        PlanBudget budget = new PlanBudget(
+                computeEntryBudget(parent), !parent.topology().getInventory().hasPlanBudget(), this::isInDomainOfLink);
+        candidates.forEach(budget::tryAdmit);
+        return budget.admittedRisks.stream().sorted(LARGEST_FIRST).toList();
+    }
+
+    private boolean isInDomainOfLink(Risk interior, Risk link) {
+        return link.hasBoundaryLink()
+                && interior.hasInteriorId()
+                && parent.topology().findExit(interior.getDomain(), link.getBoundaryLink()) >= 0;
     }
 
     /** Returns the risks of at least {@code minFlowCount} flows, the largest first. */
@@ -123,7 +146,7 @@ final class RiskRanking {
                 }
             }
         });
-        risks.sort(Comparator.comparingInt(risk -> -risk.flowCount()));
+        risks.sort(LARGEST_FIRST);
         return risks;
     }
 }

@@ -7,12 +7,11 @@ import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.Contingency;
 import io.bulkhead.protocol.ContingencyList;
 import io.bulkhead.protocol.CutAssessment;
-import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.Risk;
-import io.bulkhead.routing.InvalidClaimException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What operators can ask about risks: which there are, the state of their plans, and what a cut would do. */
@@ -24,6 +23,11 @@ public final class RiskReports {
 
     /** While flows keep changing, a few entries are always being planned again. */
     private static final int MIN_READY_PERCENT = 99;
+
+    private static final int MAX_WHAT_IF_DEMAND_COUNT = 16_384;
+
+    /** Answers a what-if with a plan that is only negotiated. */
+    private record WhatIf(Plan plan, long startNs, Consumer<@Nullable CutAssessment> onResult) {}
 
     private final ParentContext parent;
     private final UpdateEngine engine;
@@ -42,11 +46,11 @@ public final class RiskReports {
         for (RiskRanking.RankedRisk ranked : plans.ranking.listRisks(1, Integer.MAX_VALUE)) {
             Contingency.Builder contingency =
                     list.addContingenciesBuilder().setRisk(ranked.risk()).setPathCount(ranked.flowCount());
-            PlanBuilder builder = findBuilder(ranked.risk());
-            if (builder != null) {
-                int entryCount = builder.plan.entries.getEntryCount();
-                int readyCount = builder.plan.entries.countReadyEntries();
-                boolean isReady = builder.isPopulated() && 100L * readyCount >= (long) MIN_READY_PERCENT * entryCount;
+            Plan plan = plans.findPlan(ranked.risk());
+            if (plan != null) {
+                int entryCount = plan.plannableCount;
+                int readyCount = plan.countEntries(Entry.State.READY);
+                boolean isReady = plan.isPopulated() && 100L * readyCount >= (long) MIN_READY_PERCENT * entryCount;
                 if (entryCount > 0 || !isReady) {
                     contingency
                             .setPlanState(isReady ? Contingency.PlanState.READY : Contingency.PlanState.BUILDING)
@@ -57,55 +61,70 @@ public final class RiskReports {
         return list.build();
     }
 
-    private @Nullable PlanBuilder findBuilder(Risk risk) {
-        return plans.getBuilders().stream()
-                .filter(builder -> builder.plan.overlay.risk.equals(risk))
-                .findAny()
-                .orElse(null);
-    }
-
     /** Returns false if {@link #MAX_WHAT_IF_COUNT} are in progress. {@code onResult} gets null after a timeout. */
     public boolean assessCut(Risk risk, Consumer<@Nullable CutAssessment> onResult) {
-        PlanBuilder builder = findBuilder(risk);
         return whatIfs.size() < MAX_WHAT_IF_COUNT
                 && whatIfs.add(new WhatIf(
-                        parent,
-                        engine.plannedCommits,
-                        risk,
-                        flow -> builder == null ? null : builder.plan.findEntry(flow),
+                        new Plan(
+                                parent,
+                                engine.plannedCommits,
+                                risk,
+                                null,
+                                new int[parent.topology().getDomainCount()]),
+                        parent.getTimeNs(),
                         onResult));
     }
 
-    void handleReport(Child child, PlanReport report) {
-        try {
-            for (WhatIf whatIf : whatIfs) {
-                if (whatIf.builder.plan.id == report.getPlan()) {
-                    whatIf.applyReport(child.number, report);
-                }
-            }
-        } catch (InvalidClaimException e) {
-            parent.trust().quarantine(child.number, e.getKind(), e.getDetail());
-        }
-    }
-
-    void onSessionEnded(Child child) {
-        whatIfs.forEach(whatIf -> whatIf.builder.abandonAttempts(attempt -> attempt.hasDomain(child.number)));
+    Stream<Plan> streamWhatIfPlans() {
+        return whatIfs.stream().map(WhatIf::plan);
     }
 
     void advanceWhatIfs(long nowNs) {
         for (WhatIf whatIf : List.copyOf(whatIfs)) {
-            if (engine.getUpdateCount() <= parent.getSettings().busyUpdateCount()) {
-                whatIf.startAttempts(nowNs);
-            }
-            if (whatIf.isComplete() || nowNs - whatIf.startNs > WHAT_IF_TIMEOUT_NS) {
+            Plan plan = whatIf.plan();
+            Plan installed = plans.findPlan(plan.overlay.risk);
+            // The cut would activate the installed plan, so that has the answer.
+            Plan complete = installed != null && plan.isPopulated() && plans.isCurrent(installed) ? installed : plan;
+            if (complete.demands.isComplete() || nowNs - whatIf.startNs() > WHAT_IF_TIMEOUT_NS) {
                 whatIfs.remove(whatIf);
-                whatIf.onResult.accept(whatIf.isComplete() ? whatIf.createAssessment() : null);
-                whatIf.close();
+                whatIf.onResult()
+                        .accept(complete.demands.isComplete() ? createAssessment(complete, plan.overlay) : null);
+                plan.close();
+                continue;
+            }
+            boolean isBusy = engine.getUpdateCount() > parent.getSettings().busyUpdateCount();
+            plan.populate(isBusy ? 0 : Integer.MAX_VALUE, nowNs);
+            plan.demands.checkTimeouts(nowNs);
+            plan.demands.advanceDemands(
+                    isBusy
+                            ? 0
+                            : Math.min(
+                                    parent.getSettings().maxStartsPerStep(),
+                                    MAX_WHAT_IF_DEMAND_COUNT - plan.demands.getRunningCount()),
+                    nowNs);
+            plan.overlay.sendCommands();
+        }
+    }
+
+    private CutAssessment createAssessment(Plan plan, Overlay overlay) {
+        CutAssessment.Builder assessment = CutAssessment.newBuilder();
+        for (Entry entry : plan.getEntries()) {
+            String id = entry.flow.getSpec().getId();
+            if (!entry.hasNewPaths && !entry.hasSurvivor) {
+                assessment.addStrandedFlows(id);
+            } else if (!entry.hasNewPaths || entry.refusal != null) {
+                assessment.addDegradedFlows(id);
             } else {
-                whatIf.builder.checkTimeouts(nowNs);
-                whatIf.builder.advanceAttempts(nowNs);
-                whatIf.builder.plan.overlay.sendCommands();
+                assessment.addReroutedFlows(id);
             }
         }
+        for (Child child : parent.children().getAll()) {
+            if (!overlay.hasAnswered(child.number)) {
+                assessment.addUnansweredDomains(child.id);
+            } else if (overlay.isIncomplete(child.number)) {
+                assessment.addUntracedDomains(child.id);
+            }
+        }
+        return assessment.build();
     }
 }

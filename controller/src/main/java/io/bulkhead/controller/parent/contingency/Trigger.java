@@ -3,11 +3,9 @@ package io.bulkhead.controller.parent.contingency;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
-import io.bulkhead.protocol.Ready;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.ObjDoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -100,16 +98,10 @@ final class Trigger {
         }
     }
 
-    void onReady(Plan plan, int domain, Ready ready, long nowNs) {
-        if (state == State.COMMITTING && Objects.requireNonNull(activation).plan == plan) {
-            activation.onReady(domain, ready, nowNs);
-        }
-    }
-
-    void onSessionLost(int domain, long nowNs) {
-        if (state == State.COMMITTING) {
-            Objects.requireNonNull(activation).onSessionLost(domain, nowNs);
-        }
+    /** Returns the activation that awaits Ready and probes, or null. */
+    @Nullable
+    Activation findCommittingActivation() {
+        return state == State.COMMITTING ? activation : null;
     }
 
     void advance(long nowNs) {
@@ -159,7 +151,7 @@ final class Trigger {
     }
 
     private List<Plan> listOtherFailures() {
-        return plans.listDamagedPlans().stream()
+        return plans.getPlans().stream()
                 .filter(plan -> plan.overlay.getFailedParticipants() != 0
                         && !firstCauses.stream().allMatch(plan.overlay.findCommonCauses()::get))
                 .toList();
@@ -174,9 +166,13 @@ final class Trigger {
     }
 
     private void selectPlan(long nowNs) {
-        List<Plan> damaged = isSecondActivation ? listOtherFailures() : plans.listDamagedPlans();
+        List<Plan> damaged = isSecondActivation
+                ? listOtherFailures()
+                : plans.getPlans().stream()
+                        .filter(plan -> plan.overlay.isDamaged())
+                        .toList();
         Plan largest = damaged.stream()
-                .max(Comparator.comparingInt(plan -> plan.entries.getEntryCount()))
+                .max(Comparator.comparingInt(plan -> plan.getEntries().size()))
                 .orElse(null);
         int participantCount = largest == null ? 0 : Long.bitCount(largest.overlay.getFailedParticipants());
         if (participantCount > failedParticipantCount) {
@@ -189,27 +185,22 @@ final class Trigger {
                 && nowNs - firstReportNs < parent.getSettings().deadlineNs() / 4;
         if (largest != null && !largest.overlay.isWhollyFailed() && mayGrow) {
             if (earlyAdmission == null && reporters.cardinality() > 2) {
-                plans.invalidateEntries();
-                earlyAdmission = admitPlan(largest, largest.overlay.getAllParticipants());
+                earlyAdmission = admitPlan(largest, largest.overlay.getAllParticipants(), nowNs);
             }
             return;
-        }
-        if (earlyAdmission == null
-                || largest == null
-                || !earlyAdmission.isFor(largest, largest.overlay.getFailedParticipants())) {
-            earlyAdmission = null;
-            plans.invalidateEntries();
         }
         Plan selected = largest != null && largest.overlay.isWhollyFailed()
                 ? largest
                 : damaged.stream()
-                        .max(Comparator.comparingInt(plan -> plan.entries
-                                .findTriggeredSlots(plan.overlay.getFailedParticipants())
-                                .cardinality()))
+                        .max(Comparator.comparingLong(Trigger::countTriggeredEntries))
                         .orElse(null);
-        Admission admission = selected == null || earlyAdmission != null
-                ? earlyAdmission
-                : admitPlan(selected, selected.overlay.getFailedParticipants());
+        Admission admission = earlyAdmission;
+        if (selected != null
+                && (admission == null
+                        || admission.plan != selected
+                        || admission.failedParticipants != selected.overlay.getFailedParticipants())) {
+            admission = admitPlan(selected, selected.overlay.getFailedParticipants(), nowNs);
+        }
         if (selected == null
                 || admission == null
                 || 2 * admission.admittedSlots.cardinality()
@@ -217,7 +208,7 @@ final class Trigger {
             endSuspension(nowNs);
             return;
         }
-        activation = new Activation(parent, selected, admission, nowNs);
+        activation = new Activation(parent, admission, nowNs);
         activationCount++;
         if (!isSecondActivation) {
             firstAdmission = admission;
@@ -227,21 +218,20 @@ final class Trigger {
         LOG.info(
                 "Activating {} of the {} entries of plan {}, {} ms after the first report",
                 admission.admittedSlots.cardinality(),
-                selected.entries.getEntryCount(),
+                selected.getEntries().size(),
                 selected.id,
                 (nowNs - firstReportNs) / Timing.MS);
     }
 
-    private Admission admitPlan(Plan plan, long failedParticipants) {
+    private static long countTriggeredEntries(Plan plan) {
+        return plan.getEntries().stream()
+                .filter(entry -> entry.isTriggered(plan.overlay.getFailedParticipants()))
+                .count();
+    }
 
-        return new Admission(
-                parent,
-                plan,
-                failedParticipants,
-                engine.plannedCommits.collectOfferedLabels(),
-                recentFailures.listFailures(),
-                plans.streamUnplannedFlows(plan),
-                firstAdmission);
+    private Admission admitPlan(Plan plan, long failedParticipants, long nowNs) {
+        plans.refreshPlan(plan, nowNs);
+        return new Admission(parent, engine, plan, failedParticipants, recentFailures.listFailures(), firstAdmission);
     }
 
     void collectMetrics(ObjDoubleConsumer<String> collector) {

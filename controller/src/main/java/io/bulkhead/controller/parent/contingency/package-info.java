@@ -2,10 +2,16 @@
  * Plans the replacement paths for large risks before they fail, and activates them. It changes flows only through the
  * update engine.
  *
- * <p>A plan is a cache: its hops are installed and probed, but pass no traffic and reserve nothing. It follows each
- * change of a flow, and a flow that joins a full plan evicts less urgent entries. The largest risk is planned at once,
- * and the others at a rate that falls as the domains' answers slow down. One plan is activated at a time, by a
- * two-phase commit that {@code activation.pml} checks with Spin.
+ * <p>A plan is the allocator's cached result for one risk, in an overlay of the ledgers. Its hops are installed and
+ * probed, but pass no traffic and reserve nothing. An entry keeps revocable holds until the cut, so a flow that joins a
+ * full plan displaces less urgent entries, and inside a domain the wider ones of its rank. A planned refusal is watched
+ * like a real one; its retry holds nothing until it has found paths. The largest risk is planned at once, and the others
+ * share a window of negotiations.
+ *
+ * <p>One plan is activated at a time, by a two-phase commit that {@code activation.pml} checks with Spin. The most urgent
+ * flows without a result ask for holds with Activate, and those precede less urgent entries. An entry is left to the
+ * update engine if more urgent flows without holds could fill one of its links, or if it needs the capacity of a survivor
+ * that the plan moves. An entry that gives up a working path is probed before Go.
  *
  * <p>These rules contain a liar:
  *
@@ -17,7 +23,9 @@
  *   <li>Each activated transit route gets a probe that no dormant hop passes, which exposes a false Ready.
  *   <li>The activations that one domain can have caused may suspend the update engine only for a small share of the
  *       time, and a cut with another cause is activated directly afterwards.
- *   <li>Renegotiations, rebuilds, changes of the list of risks and pauses of the planning are rate-limited.
+ *   <li>Of the entries that one domain's word leaves without a result, only a few contest the entries elsewhere.
+ *   <li>An entry that keeps losing its holds waits twice as long each time, and changes of the list of risks are
+ *       rate-limited.
  * </ul>
  */
 package io.bulkhead.controller.parent.contingency;

@@ -184,7 +184,7 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
     }
 
     void scanRefusals(long nowNs) {
-        watch.scanRefusals(nowNs);
+        watch.scanRefusals(Integer.MAX_VALUE, nowNs);
         if (nowNs >= nextUnsubscribeNs) {
             nextUnsubscribeNs = nowNs + UNSUBSCRIBE_INTERVAL_NS;
             parent.children().getAll().stream()

@@ -7,6 +7,7 @@ import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
+import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -64,6 +65,14 @@ public final class PlannedCommits {
         markBroken(flow, brokenPaths, nowNs);
         context.timeline.recordPhase(flow.owner, RerouteTimeline.Phase.REFUSED, nowNs);
         context.log.publishState(flow.owner, FlowState.REFUSED, refusal);
+    }
+
+    /** Has a published refusal checked with the rank of a retry, after the flows that the plan has paths for. */
+    public void scheduleRetry(Flow flow) {
+        if (flow.getState() == FlowState.REFUSED && flow.getCause() == ChangeCause.PATH_FAILURE) {
+            context.log.setCause(flow, ChangeCause.RETRY);
+            context.schedule.scheduleFlow(flow);
+        }
     }
 
     /** Records the commit of the flow's next epoch, which its ingress may have had since {@code sentNs}. */

@@ -53,7 +53,7 @@ class PlanBudgetTest {
     }
 
     private static List<Integer> listAdmitted(boolean isDefault, RankedRisk... risks) {
-        PlanBudget budget = new PlanBudget(BUDGET, isDefault);
+        PlanBudget budget = new PlanBudget(BUDGET, isDefault, (risk, smaller) -> false);
         return Stream.of(risks)
                 .filter(budget::tryAdmit)
                 .map(RankedRisk::flowCount)
