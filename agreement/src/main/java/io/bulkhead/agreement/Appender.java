@@ -41,6 +41,9 @@ final class Appender {
     /** The entries that are not in the store's chain yet. */
     private final NavigableMap<Long, Entry> uncertified = new TreeMap<>();
 
+    /** By the index of each recent append's last entry: the number of appends up to it. No other entry may become a tip. */
+    private final NavigableMap<Long, Long> appendCounts = new TreeMap<>();
+
     /** For each peer, its endorsements of entries that this replica has yet to build. */
     private final Map<Peer, NavigableMap<Long, Certificate>> endorsements = new LinkedHashMap<>();
 
@@ -62,9 +65,8 @@ final class Appender {
                 .filter(entry -> store.getChain().findEntry(entry.getIndex(), entry.digest()) == null)
                 .forEach(entry -> uncertified.put(entry.getIndex(), entry));
         // Nothing says that the base is on three disks. An empty entry's commit proves it.
-        lastEntry = builder.buildEntry(new EncodedWrites(List.of()));
+        lastEntry = addEntries(new EncodedWrites(List.of()), 0);
         startIndex = lastEntry.getIndex();
-        uncertified.put(startIndex, lastEntry);
         for (Peer peer : peers.getAll()) {
             endorsements.put(peer, new TreeMap<>());
             acknowledgements.add(new Acknowledgement(peer, generation));
@@ -73,8 +75,16 @@ final class Appender {
     }
 
     void append(EncodedWrites writes) {
-        lastEntry = builder.buildEntry(writes);
-        uncertified.put(lastEntry.getIndex(), lastEntry);
+        lastEntry = addEntries(writes, getAppendCount() + 1);
+    }
+
+    /** Returns the last one. */
+    private Entry addEntries(EncodedWrites writes, long appendCount) {
+        List<Entry> entries = builder.buildEntries(writes);
+        entries.forEach(entry -> uncertified.put(entry.getIndex(), entry));
+        Entry last = entries.get(entries.size() - 1);
+        appendCounts.put(last.getIndex(), appendCount);
+        return last;
     }
 
     StoreContents copyContents() {
@@ -82,7 +92,7 @@ final class Appender {
     }
 
     long getAppendCount() {
-        return builder.getLastIndex() - startIndex;
+        return appendCounts.lastEntry().getValue();
     }
 
     Certificate endorseLastEntry() {
@@ -128,7 +138,8 @@ final class Appender {
                     .iterator();
             while (reached.hasNext()) {
                 Certificate theirs = reached.next();
-                Entry entry = uncertified.get(theirs.getStatement().getIndex());
+                long index = theirs.getStatement().getIndex();
+                Entry entry = appendCounts.containsKey(index) ? uncertified.get(index) : null;
                 if (entry != null
                         && mayWait
                         && listPeerSignatures(theirs.getStatement()).size() == 1) {
@@ -181,14 +192,20 @@ final class Appender {
         return peers.getNowNs() - currentNs > MAX_LAG_NS ? built : null;
     }
 
-    /** Returns how many appends are committed, or a negative number while not even the base is. */
+    /** Returns how many appends are committed, or -1 if that is less than at an earlier call, or not even the base is. */
     long countCommittedAppends() {
         LongStream acknowledged =
                 acknowledgements.stream().mapToLong(acknowledgement -> acknowledgement.confirmIndex(store.getChain()));
         long index = Math.min(
                 Quorums.findHighestReachedBy(Quorums.QUORUM - 1, acknowledged),
                 getIndexInGeneration(store.getDurableState().getTip().getStatement()));
-        return Math.min(index, lastEntry.getIndex()) - startIndex;
+        Map.Entry<Long, Long> committed = appendCounts.floorEntry(index);
+        if (committed == null) {
+            return -1;
+        }
+        long appendCount = committed.getValue();
+        appendCounts.headMap(committed.getKey()).clear();
+        return appendCount;
     }
 
     /** Returns false if {@code theirs} proves that {@code entry} is wrong. */

@@ -29,12 +29,22 @@ final class EntryBuilder {
         this.minChainBytes = minChainBytes;
     }
 
-    long getLastIndex() {
-        return index.getLastIndex();
+    /** Returns the entries of one append. Only the last is a state of the store. */
+    List<Entry> buildEntries(EncodedWrites writes) {
+        List<List<StoreRecord>> carriedParts =
+                Entry.partitionRecords(compactChain(writes.getByteCount()), StoreRecord::getByteCount);
+        // All carried records precede the writes, which may supersede them.
+        int firstWriteIndex = carriedParts.size() - 1;
+        List<Entry> entries = new ArrayList<>(1);
+        for (int part = 0; part < firstWriteIndex + writes.parts.size(); part++) {
+            entries.add(buildEntry(
+                    part <= firstWriteIndex ? carriedParts.get(part) : List.of(),
+                    part >= firstWriteIndex ? writes.parts.get(part - firstWriteIndex) : EncodedWrites.Part.EMPTY));
+        }
+        return entries;
     }
 
-    Entry buildEntry(EncodedWrites writes) {
-        List<StoreRecord> carried = compactChain(writes.bytes.size());
+    private Entry buildEntry(List<StoreRecord> carried, EncodedWrites.Part writes) {
         Entry entry = Entry.of(
                 StoreEntry.newBuilder()
                         .setGeneration(generation)
@@ -42,10 +52,10 @@ final class EntryBuilder {
                         .setFirstIndex(index.getFirstIndex())
                         .setParentDigest(index.getLastDigest())
                         .setCarriedRecords(StoreRecord.copyRecords(carried))
-                        .setRecords(writes.bytes)
+                        .setRecords(writes.bytes())
                         .build(),
-                writes.digest);
-        index.addEntry(entry, writes.records);
+                writes.digest());
+        index.addEntry(entry, writes.records());
         return entry;
     }
 

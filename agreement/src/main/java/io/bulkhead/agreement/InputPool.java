@@ -27,7 +27,10 @@ final class InputPool {
     /** More than a child's rate limit admits while its inputs wait. */
     private static final long MAX_QUEUE_BYTES = 128 << 20;
 
-    private static final long MAX_RETAINED_BYTES = 128 << 20;
+    /** Only a peer that lags needs these, and no decision depends on them. */
+    private static final long MAX_RETAINED_BYTES =
+            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
+
     private static final long RETENTION_NS = SECONDS.toNanos(15);
 
     private final long generation;

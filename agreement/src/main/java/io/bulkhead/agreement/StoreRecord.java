@@ -54,7 +54,8 @@ final class StoreRecord {
     }
 
     static ByteString encode(List<Write> writes) {
-        ByteBuffer output = ByteBuffer.allocate(Math.toIntExact(countBytes(writes)));
+        ByteBuffer output = ByteBuffer.allocate(
+                writes.stream().mapToInt(StoreRecord::countBytes).sum());
         for (Write write : writes) {
             MessageLite value = write.value();
             output.put((byte) write.table())
@@ -67,13 +68,9 @@ final class StoreRecord {
         return UnsafeByteOperations.unsafeWrap(output.array());
     }
 
-    private static long countBytes(List<Write> writes) {
-        long byteCount = 0;
-        for (Write write : writes) {
-            MessageLite value = write.value();
-            byteCount += HEADER_BYTES + (value == null ? 0 : value.getSerializedSize());
-        }
-        return byteCount;
+    static int countBytes(Write write) {
+        MessageLite value = write.value();
+        return HEADER_BYTES + (value == null ? 0 : value.getSerializedSize());
     }
 
     /** Serializes {@code message} deterministically at the position of {@code output}, which has an array. */

@@ -19,7 +19,8 @@
  * their own queue, so a backlog delays only that origin. A replica's messages are limited before decoding. A follower
  * whose controller is far behind withholds its votes, and does not complain of the delay.
  *
- * <p><b>The store</b> is a hash chain with one entry for each append. A replica stores an entry once a peer has signed
+ * <p><b>The store</b> is a hash chain with one entry for each append, or several for a large one, of which only the last
+ * is ever signed. A replica stores an entry once a peer has signed
  * the same digest, so it can prove its last entry, its tip, and a liar cannot invent one. There are no snapshots: once
  * the chain exceeds twice the live data, new entries carry the live records of the oldest ones. A replica whose entry
  * differs from two others' stops executing.

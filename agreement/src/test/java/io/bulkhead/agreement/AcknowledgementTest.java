@@ -55,6 +55,8 @@ class AcknowledgementTest {
     private static List<Entry> buildEntries(String value) {
         EntryBuilder builder = new EntryBuilder(1, new EntryChain(), 1 << 20);
         EncodedWrites writes = new EncodedWrites(List.of(new Write(0, 0, StringValue.of(value))));
-        return Stream.generate(() -> builder.buildEntry(writes)).limit(3).toList();
+        return Stream.generate(() -> builder.buildEntries(writes).get(0))
+                .limit(3)
+                .toList();
     }
 }

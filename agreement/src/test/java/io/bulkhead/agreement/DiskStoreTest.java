@@ -215,8 +215,9 @@ class DiskStoreTest {
         try (DiskStore store = DiskStore.open(directory, IDENTITY)) {
             List<StoreEntry> written = store.getContents().entries();
             for (int index = 0; index < count; index++) {
-                Entry entry = builder.buildEntry(
-                        new EncodedWrites(List.of(new Write(0, index % 2, StringValue.of("x".repeat(valueBytes))))));
+                Entry entry = builder.buildEntries(new EncodedWrites(
+                                List.of(new Write(0, index % 2, StringValue.of("x".repeat(valueBytes))))))
+                        .get(0);
                 chain.moveTo(entry.getIndex(), List.of(entry));
                 List<StoreEntry> added = new ArrayList<>(listEntries());
                 added.removeAll(written);

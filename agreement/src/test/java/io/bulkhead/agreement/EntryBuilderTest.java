@@ -58,7 +58,7 @@ class EntryBuilderTest {
         Stream.generate(writes).limit(100).forEach(this::append);
         StoreIndex earlier = new StoreIndex().moveTo(chain);
         StoreIndex branch = new StoreIndex().moveTo(chain);
-        new EntryBuilder(1, branch, MIN_CHAIN_BYTES).buildEntry(new EncodedWrites(writes.get()));
+        new EntryBuilder(1, branch, MIN_CHAIN_BYTES).buildEntries(new EncodedWrites(writes.get()));
         Stream.generate(writes).limit(laterCount).forEach(this::append);
 
         List<EntryBuilder> builders = Stream.of(new StoreIndex(), earlier, branch)
@@ -68,8 +68,9 @@ class EntryBuilderTest {
         for (int count = 0; count < 50; count++) {
             List<Write> next = writes.get();
             assertThat(builders.stream()
-                            .map(each ->
-                                    each.buildEntry(new EncodedWrites(next)).digest())
+                            .map(each -> each.buildEntries(new EncodedWrites(next))
+                                    .get(0)
+                                    .digest())
                             .distinct())
                     .hasSize(1);
         }
@@ -90,7 +91,7 @@ class EntryBuilderTest {
     }
 
     private void append(List<Write> writes) {
-        Entry entry = builder.buildEntry(new EncodedWrites(writes));
+        Entry entry = builder.buildEntries(new EncodedWrites(writes)).get(0);
         chain.moveTo(entry.getIndex(), List.of(entry));
     }
 }

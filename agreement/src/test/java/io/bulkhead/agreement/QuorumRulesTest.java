@@ -108,8 +108,9 @@ class QuorumRulesTest {
 
     @Test
     void tipIsCopiedOnlyWithTwoEndorsements() {
-        Statement tip = Statements.createEndorsement(
-                new EntryBuilder(1, new EntryChain(), 0).buildEntry(new EncodedWrites(List.of())));
+        Statement tip = Statements.createEndorsement(new EntryBuilder(1, new EntryChain(), 0)
+                .buildEntries(new EncodedWrites(List.of()))
+                .get(0));
         peers.editStatus(1).setTip(sign(tip, 1, 1));
         peers.exchangeStatuses();
         assertThat(peers.sent).noneMatch(ReplicaMessage::hasEntryRequest);
@@ -121,8 +122,9 @@ class QuorumRulesTest {
 
     @Test
     void revokedKeyEndorsesNoTipEvenWhileThreeReplicasRecover() {
-        Statement tip = Statements.createEndorsement(
-                new EntryBuilder(1, new EntryChain(), 0).buildEntry(new EncodedWrites(List.of())));
+        Statement tip = Statements.createEndorsement(new EntryBuilder(1, new EntryChain(), 0)
+                .buildEntries(new EncodedWrites(List.of()))
+                .get(0));
         peers.editStatus(2).setRecovering(true);
         peers.revokedReplica = 3;
         peers.editStatus(1).setTip(sign(tip, 1, 3)).setDurableTip(tip).setRecovering(true);

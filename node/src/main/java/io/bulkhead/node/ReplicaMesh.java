@@ -19,7 +19,7 @@ import java.util.Objects;
 /** A parent replica's connections to the other three, on the agreement's thread. The higher index of two dials. */
 final class ReplicaMesh implements ConnectionListener<ReplicaMessage, ReplicaMessage> {
     /**
-     * The size covers a store entry with all flows, and the byte rate exceeds that of an honest replica's replies. Each
+     * The size covers a store entry of an earlier release, which had all records of an append, and the byte rate exceeds that of an honest replica's replies. Each
      * message to a peer adds to its allowance, so the message rate limits only what no message of this replica causes.
      */
     private static final PeerLimits LIMITS =
