@@ -58,6 +58,13 @@ public final class PacketMatches {
         return match.build();
     }
 
+    /** Returns how many entries the ingress switch needs to recognize the packets of {@code match}. */
+    public static int countClassifiers(PacketMatch match) {
+        return match.hasEthernet()
+                ? 1
+                : match.getSourcesCount() * match.getDestinationsCount() * (match.getAllowsFragments() ? 2 : 1);
+    }
+
     /** Returns the request of each direction of a flow. */
     public static List<FlowSpec> listDirections(FlowSpec spec) {
         return spec.getBidirectional() ? List.of(spec, reverseSpec(spec)) : List.of(spec);

@@ -5,6 +5,7 @@ import static io.bulkhead.openflow.DataPlane.MIN_LABEL;
 import static io.bulkhead.openflow.pipeline.MeterIds.NO_METER;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
@@ -68,6 +69,7 @@ public final class DesiredTables {
     private static final long LOOPBACK_KEY = STRAY_TOKEN_SAMPLE_KEY + 1;
     private static final long INGRESS_KEYS = 1L << 63;
     private static final long STANDBY_BIT = 1;
+    private static final int PLAIN_KEY_SOURCE_COUNT = 1 << 12;
 
     /** The encoded entries and meter of one flow. */
     public static final class IngressRules {
@@ -217,7 +219,7 @@ public final class DesiredTables {
                     getLabelKey(PROBE_LIMIT_KEYS, boundaryPort, routeLabel),
                     new Rule(
                             new ProbeLimitId(boundaryPort, routeLabel),
-                            pipeline.compileRouteProbeLimit(boundaryPort, routeLabel, hop.entry),
+                            pipeline.compileRouteProbeLimit(boundaryPort, routeLabel, hop.getEntry()),
                             Meters.createRouteProbeMeter()));
         }
     }
@@ -373,7 +375,8 @@ public final class DesiredTables {
         int missingIdCount = 0;
         for (Rule rule : rules.getCommitted().values()) {
             if (rule.meter != null) {
-                rule.state.meterId = meterIds.claim(actualIds.getOrDefault(Difference.getIdentity(rule.entry), 0L));
+                rule.state.meterId =
+                        meterIds.claim(actualIds.getOrDefault(Difference.getIdentity(rule.getEntry()), 0L));
                 missingIdCount += rule.state.meterId == NO_METER ? 1 : 0;
             }
         }
@@ -611,14 +614,14 @@ public final class DesiredTables {
             (isRaised ? changes.meterRaises : changes.meterWrites)
                     .add(hasMeter ? ChangeSet.toModification(meter) : meter);
         }
-        if (acceptedRule == null || !Arrays.equals(acceptedRule.entry, rule.entry)) {
+        if (acceptedRule == null || !Arrays.equals(acceptedRule.getEntry(), rule.getEntry())) {
             byte[] entry = rule.createEntryMessage();
             changes.entryWrites.add(hasEntry ? ChangeSet.toModification(entry) : entry);
         }
     }
 
     private void countRule(Rule rule, int change) {
-        capacity.addDesiredEntries(rule.entry, change);
+        capacity.addDesiredEntries(rule.getEntry(), change);
         capacity.addDesiredMeters(rule.meter == null ? 0 : change);
     }
 
@@ -627,24 +630,36 @@ public final class DesiredTables {
         capacity.removeRejection(rule);
         // No packet reaches a standby while its flow has an active entry, so a switchover needs no barrier.
         boolean isShadowed = rule.isStandby() && rules.findLatest(key & ~STANDBY_BIT) != null;
-        (isShadowed ? changes.entryWrites : changes.entryDeletions).add(FlowMods.createDeletion(rule.entry));
+        (isShadowed ? changes.entryWrites : changes.entryDeletions).add(FlowMods.createDeletion(rule.getEntry()));
         if (rule.meter != null && rule.state.meterId != NO_METER) {
             countedEntriesByMeter.remove(rule.state.meterId);
             changes.meterDeletions.add(MeterMods.createDeletion(rule.state.meterId));
         }
     }
 
-    /** A plain flow's key has, from the top: isSourcePort, 12 bits of source, 32 of IP, 16 of port, the protocol, and the standby bit. */
+    /**
+     * A plain flow's key has, from the top: isSourcePort, 12 bits of source, 32 of IP, 16 of port, the protocol, and the standby
+     * bit. That of a further source is a hash, like a tag.
+     */
     private long getIngressKey(FlowMatch match) {
         if (match.packets() != null) {
             return CLASSIFIED_INGRESS_KEYS | IngressMatches.computeTag(match) << 1;
         }
-        return INGRESS_KEYS
-                | (match.isSourcePort() ? 1L << 62 : 0)
-                | (long) layout.getEndpointIndex(match.sourceEndpoint()) << 50
+        int sourceIndex = layout.getEndpointIndex(match.sourceEndpoint());
+        long packetBits = (match.isSourcePort() ? 1L << 62 : 0)
                 | Integer.toUnsignedLong(match.destinationIp()) << 18
                 | (long) match.port() << 2
                 | (match.protocol() == IpProtocol.UDP ? 0 : 2);
+        if (sourceIndex < PLAIN_KEY_SOURCE_COUNT) {
+            return INGRESS_KEYS | (long) sourceIndex << 50 | packetBits;
+        }
+        long hash = Hashing.farmHashFingerprint64()
+                .newHasher()
+                .putInt(sourceIndex)
+                .putLong(packetBits)
+                .hash()
+                .asLong();
+        return CLASSIFIED_INGRESS_KEYS | hash >>> (Long.SIZE - IngressMatches.TAG_BIT_COUNT) << 1;
     }
 
     private static long getLabelKey(long kind, int boundaryPort, int label) {

@@ -1,27 +1,46 @@
 package io.bulkhead.openflow.pipeline;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bulkhead.openflow.pipeline.MeterDeviations.Deviation;
 import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.Wire;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenCustomHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a switch's tables lack, and what they have in excess. Segments are kept apart because the entries of other
  * switches refer to them.
  */
 public final class Difference {
-    /** By the bytes of their deletions, which identify them. */
-    private final Map<ByteString, byte[]> unmatchedEntries = new LinkedHashMap<>();
+    /** An entry's deletion identifies it. Keeping that as a key would double the memory of a read. */
+    private static final Hash.Strategy<byte[]> BY_IDENTITY = new Hash.Strategy<>() {
+        @Override
+        public int hashCode(byte[] entry) {
+            return Hashing.farmHashFingerprint64()
+                    .hashBytes(FlowMods.createDeletion(entry))
+                    .asInt();
+        }
+
+        @Override
+        public boolean equals(byte @Nullable [] first, byte @Nullable [] second) {
+            return first != null
+                    && second != null
+                    && Arrays.equals(FlowMods.createDeletion(first), FlowMods.createDeletion(second));
+        }
+    };
+
+    private final ObjectLinkedOpenCustomHashSet<byte[]> unmatchedEntries;
 
     private final Long2ObjectMap<byte[]> unmatchedMeters = new Long2ObjectLinkedOpenHashMap<>();
     private final List<byte[]> missingEntries = new ArrayList<>();
@@ -32,7 +51,7 @@ public final class Difference {
     private boolean startsLegs;
 
     Difference(List<byte[]> actualEntries, List<byte[]> actualMeters) {
-        actualEntries.forEach(entry -> unmatchedEntries.put(getIdentity(entry), entry));
+        unmatchedEntries = new ObjectLinkedOpenCustomHashSet<>(actualEntries, BY_IDENTITY);
         actualMeters.forEach(meter -> unmatchedMeters.put(MeterMods.getMeterId(meter), meter));
     }
 
@@ -42,7 +61,7 @@ public final class Difference {
     }
 
     public boolean hasStaleSegments() {
-        return unmatchedEntries.values().stream().anyMatch(Pipeline::isSegment);
+        return unmatchedEntries.stream().anyMatch(Pipeline::isSegment);
     }
 
     /** Returns the additions of segments, after those of the fixed rules, whose capacity they must not take. */
@@ -59,7 +78,7 @@ public final class Difference {
         changes.meterWrites.addAll(meterWrites);
         changes.entryWrites.addAll(missingEntries);
         // Standbys go first, so that a flow does not move to one that is about to be deleted.
-        unmatchedEntries.values().stream()
+        unmatchedEntries.stream()
                 .filter(entry -> deletesSegments || !Pipeline.isSegment(entry))
                 .sorted(Comparator.comparing(IngressMatches::isActiveIngress))
                 .forEach(entry -> changes.entryDeletions.add(FlowMods.createDeletion(entry)));
@@ -70,7 +89,8 @@ public final class Difference {
     }
 
     void expectEntry(byte[] entry, boolean startsLeg) {
-        byte[] actual = unmatchedEntries.remove(getIdentity(entry));
+        byte[] actual = unmatchedEntries.get(entry);
+        unmatchedEntries.remove(entry);
         if (actual == null && Wire.getXid(entry) == ChangeXids.UNTRACED) {
             absentFixedRules.entryWrites.add(entry);
         }

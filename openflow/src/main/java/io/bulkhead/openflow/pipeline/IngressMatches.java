@@ -15,7 +15,6 @@ import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.wire.EntryWriter;
 import io.bulkhead.openflow.wire.Field;
 import io.bulkhead.openflow.wire.FlowMods;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -117,10 +116,10 @@ final class IngressMatches {
         return isSourcePort ? Field.TCP_SRC : Field.TCP_DST;
     }
 
-    List<byte[]> compileClassifiers(FlowMatch match) {
+    /** {@code index} is below {@link PacketMatches#countClassifiers}, and {@code tag} is that of {@code match}. */
+    byte[] compileClassifier(FlowMatch match, long tag, int index) {
         PacketMatch packets = requireNonNull(match.packets());
         AccessPort source = layout.getEndpoint(match.sourceEndpoint());
-        long tag = computeTag(match);
         if (packets.hasEthernet()) {
             EthernetHeader header = packets.getEthernet();
             EntryWriter entry = startClassifier(source, CLASSIFIER_PRIORITY, header.hasVlanId())
@@ -129,28 +128,23 @@ final class IngressMatches {
             if (header.hasVlanId()) {
                 entry.matchVlan(header.getVlanId()).match(Field.VLAN_PCP, header.getPcp());
             }
-            return List.of(finishClassifier(entry, header.hasVlanId(), tag));
+            return finishClassifier(entry, header.hasVlanId(), tag);
         }
-        List<byte[]> entries = new ArrayList<>();
-        boolean isTagged = source.getVlanId() != 0;
+        int countPerPair = packets.getAllowsFragments() ? 2 : 1;
+        int pairIndex = index / countPerPair;
+        EntryWriter entry = startIpClassifier(
+                source,
+                packets,
+                packets.getSources(pairIndex / packets.getDestinationsCount()),
+                packets.getDestinations(pairIndex % packets.getDestinationsCount()));
         int protocol = packets.getIpProtocol();
-        for (Prefix from : packets.getSourcesList()) {
-            for (Prefix to : packets.getDestinationsList()) {
-                EntryWriter entry = startIpClassifier(source, packets, from, to);
-                if (packets.getPort() != 0) {
-                    entry.match(getPortField(protocol, packets.getIsSourcePort()), packets.getPort());
-                }
-                entries.add(finishClassifier(entry, isTagged, tag));
-                if (packets.getAllowsFragments()) {
-                    // A switch matches every fragment as having the ports 0.
-                    EntryWriter fragments = startIpClassifier(source, packets, from, to)
-                            .match(getPortField(protocol, true), 0)
-                            .match(getPortField(protocol, false), 0);
-                    entries.add(finishClassifier(fragments, isTagged, tag));
-                }
-            }
+        if (index % countPerPair == 1) {
+            // A switch matches every fragment as having the ports 0.
+            entry.match(getPortField(protocol, true), 0).match(getPortField(protocol, false), 0);
+        } else if (packets.getPort() != 0) {
+            entry.match(getPortField(protocol, packets.getIsSourcePort()), packets.getPort());
         }
-        return entries;
+        return finishClassifier(entry, source.getVlanId() != 0, tag);
     }
 
     private static EntryWriter startIpClassifier(AccessPort source, PacketMatch packets, Prefix from, Prefix to) {

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A flow entry that a switch should have, and the meter that is created and deleted with it. */
-final class Rule {
+sealed class Rule permits Classifiers.Classifier {
     /** What a committed rule passes on to the rule that replaces it under the same key. */
     static final class State {
         /** Increases with each new key of a switch. */
@@ -44,8 +44,7 @@ final class Rule {
 
     final RuleId id;
 
-    /** The flow-mod that adds it, without the meter's ID. */
-    final byte[] entry;
+    private final byte[] entry;
 
     /** The meter-mod that adds its own meter, without the ID. */
     final byte @Nullable [] meter;
@@ -64,6 +63,11 @@ final class Rule {
         this.id = id;
         this.entry = entry;
         this.meter = meter;
+    }
+
+    /** Returns the flow-mod that adds it, without the meter's ID. */
+    byte[] getEntry() {
+        return entry;
     }
 
     /** Returns the ID of each copy, or the rule's own if it has none. */
@@ -96,7 +100,7 @@ final class Rule {
     }
 
     byte[] createEntryMessage() {
-        byte[] message = Wire.copyMessage(entry);
+        byte[] message = Wire.copyMessage(getEntry());
         if (isMetered()) {
             FlowMods.setMeterId(message, state.meterId);
         }
@@ -118,6 +122,6 @@ final class Rule {
         if (first == null || second == null) {
             return first == null && second == null;
         }
-        return Arrays.equals(first.entry, second.entry) && Arrays.equals(first.meter, second.meter);
+        return Arrays.equals(first.getEntry(), second.getEntry()) && Arrays.equals(first.meter, second.meter);
     }
 }

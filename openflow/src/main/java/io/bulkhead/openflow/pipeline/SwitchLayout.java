@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the inventory attaches to the ports of one switch. */
 public final class SwitchLayout {
-    /** The keys of {@link DesiredTables} have 12 bits for an endpoint's index. */
-    private static final int MAX_ENDPOINT_COUNT = 1 << 12;
-
     private final SwitchEntry entry;
     private final IntList ports = new IntArrayList();
     private final IntList interiorPorts = new IntArrayList();
@@ -63,11 +60,6 @@ public final class SwitchLayout {
             layout.endpointsByNumber.put(endpoint.getNumber(), endpoint);
             layout.endpointsBySwitchPort.put(endpoint.getSwitchPort(), endpoint);
             layout.endpointIndexes.put(endpoint.getNumber(), layout.endpointIndexes.size());
-            checkArgument(
-                    layout.endpointIndexes.size() <= MAX_ENDPOINT_COUNT,
-                    "switch %s has more than %s endpoints",
-                    layout.entry.getId(),
-                    MAX_ENDPOINT_COUNT);
         }
         return List.copyOf(layouts.values());
     }

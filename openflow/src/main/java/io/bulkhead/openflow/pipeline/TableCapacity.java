@@ -48,7 +48,7 @@ public final class TableCapacity {
     private record Rejection(Rule rule, ChangeError error, boolean isModification) {
         /** Requires {@link ChangeError#isFull}. */
         int getFullResource() {
-            return error.concernsMeter() ? METERS : FlowMods.getTable(rule.entry);
+            return error.concernsMeter() ? METERS : FlowMods.getTable(rule.getEntry());
         }
 
         /** An entry that the switch has kept still sends its earlier copies, so its rejection concerns only the others. */
@@ -70,7 +70,7 @@ public final class TableCapacity {
             return !isModification
                     && (resource == METERS
                             ? rule.meter != null && error.concernsMeter()
-                            : resource == FlowMods.getTable(rule.entry));
+                            : resource == FlowMods.getTable(rule.getEntry()));
         }
     }
 
@@ -203,7 +203,7 @@ public final class TableCapacity {
     }
 
     boolean isEntryAbsent(Rule rule) {
-        return isAbsent(rule, FlowMods.getTable(rule.entry));
+        return isAbsent(rule, FlowMods.getTable(rule.getEntry()));
     }
 
     boolean isMeterAbsent(Rule rule) {

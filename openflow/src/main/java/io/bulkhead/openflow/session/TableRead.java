@@ -11,8 +11,11 @@ import java.util.List;
 
 /** One read of a switch's flow entries, meters and ports. Its results count only when all three are complete. */
 final class TableRead {
-    /** Bounds the memory that a switch can claim. Each label has at most a few entries and meters. */
-    static final int MAX_ITEM_COUNT = 1_000_000;
+    /** The flows and hops that the heap admits have less than one entry or meter for this many bytes. */
+    private static final int HEAP_BYTES_PER_ITEM = 400;
+
+    /** Bounds the memory that a switch can claim. */
+    static final long MAX_ITEM_COUNT = Math.max(1_000_000, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ITEM);
 
     final List<byte[]> entries = new ArrayList<>();
     final List<byte[]> meters = new ArrayList<>();
