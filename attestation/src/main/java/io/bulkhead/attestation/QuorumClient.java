@@ -41,7 +41,7 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
     /** A replica's message has at most 9 fields, since its payload is opaque until two replicas have sent it. */
     private static final int MAX_FIELD_COUNT = 32;
 
-    /** A replica may be hostile. The size covers the commands that synchronize a child of 200,000 flows. */
+    /** A replica may be hostile. A larger message travels in parts. */
     private static final PeerLimits LIMITS_AT_CHILD =
             new PeerLimits(32 << 20, 16 << 20, 64 << 20, 2_000, 20_000, MAX_FIELD_COUNT);
 

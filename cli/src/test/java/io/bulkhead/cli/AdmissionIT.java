@@ -72,10 +72,14 @@ final class AdmissionIT {
         List<FlowSpec> fromEast = createFlows("pdc", "pmu", 5_000);
         assertThat(importFlows(fromWest)).contains("nothing was imported", "limit of 18", "the parent's replicas");
         assertThat(importFlows(fromWest.subList(0, 17_000))).contains("nothing was imported", "that start in west");
-        List<FlowSpec> excluding = createFlows("pdc", "pmu", 18_500).stream()
-                .map(spec -> spec.toBuilder().addExcludeDomains("carrier").build())
+        List<FlowSpec> excluding = createFlows("pdc", "pmu", 9_500).stream()
+                .map(spec -> spec.toBuilder()
+                        .addAllExcludeDomains(IntStream.range(10, 23)
+                                .mapToObj(index -> "d".repeat(62) + index)
+                                .toList())
+                        .build())
                 .toList();
-        assertThat(importFlows(excluding)).contains("nothing was imported", "18500 exclude_domains entries");
+        assertThat(importFlows(excluding)).contains("nothing was imported", "19000 new and 0 stored flows");
         assertThat(client.listFlows(FlowQuery.ALL)).isEmpty();
 
         assertThat(putFlows(fromWest))

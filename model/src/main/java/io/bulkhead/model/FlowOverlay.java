@@ -51,30 +51,6 @@ public final class FlowOverlay {
         return stored != null && PacketMatches.haveSameMatch(stored, spec);
     }
 
-    /** Returns the flows that a put of {@code spec} adds. It modifies its others. */
-    public static List<FlowSpec> listAddedFlows(@Nullable FlowSpec stored, FlowSpec spec) {
-        if (stored == null) {
-            return Receivers.listFlows(spec);
-        }
-        List<FlowSpec> storedFlows = Receivers.listFlows(stored);
-        return Receivers.listFlows(spec).stream()
-                .filter(flow -> storedFlows.stream()
-                        .noneMatch(other -> other.getId().equals(flow.getId()) && hasSameMatches(other, flow)))
-                .toList();
-    }
-
-    /** Returns how many more entries of {@code exclude_domains} are stored after a put of {@code spec}. */
-    public static int countAddedExclusions(@Nullable FlowSpec stored, FlowSpec spec) {
-        int replacedCount = stored != null && hasSameMatches(stored, spec) ? stored.getExcludeDomainsCount() : 0;
-        return Math.max(0, spec.getExcludeDomainsCount() - replacedCount) * Math.max(1, spec.getDestinationsCount());
-    }
-
-    /** Returns whether a flow limit can reject {@code spec} although it has the matches of {@code stored}. */
-    public static boolean exceedsExclusionAllowance(FlowSpec stored, FlowSpec spec) {
-        return spec.getExcludeDomainsCount()
-                > Math.max(FlowLimits.EXCLUSIONS_PER_FLOW, stored.getExcludeDomainsCount());
-    }
-
     public boolean hasChange(String id) {
         return changesById.containsKey(id);
     }

@@ -5,10 +5,16 @@ import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.bulkhead.controller.parent.state.FlowRecords;
 import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Prefix;
+import io.bulkhead.model.match.Prefixes;
+import io.bulkhead.model.network.Endpoint;
+import io.bulkhead.model.network.Lan;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.GetIngressUsage;
@@ -29,6 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HeapLimitTest {
     private static final long HEAP_BYTES = 24 << 10;
     private static final int MAX_FLOW_COUNT = FlowLimits.DOMAIN.computeMaxFlowCount(HEAP_BYTES);
+    private static final List<String> RECEIVERS =
+            IntStream.range(10, 26).mapToObj(index -> "r".repeat(62) + index).toList();
     private static final Map<String, String> REGION_IDS = Map.of("a", "west", "b", "west", "c", "east", "e", "east");
 
     @Test
@@ -186,16 +194,60 @@ class HeapLimitTest {
         assertThat(checkFlows(fixture, "b", 1)).isEqualTo(Outcome.Code.ACCEPTED);
     }
 
-    @Test
-    void exclusionsOfEarlierChangesInABatchCountAgainstTheLimit() {
-        ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1));
-        Submit.Builder submit = Submit.newBuilder().setDryRun(true).setMaxFlowCount(FlowLimits.EXCLUSIONS_PER_FLOW + 1);
-        for (int port = 1; port <= submit.getMaxFlowCount(); port++) {
+    /** Each receiver has all the long names, and so counts twice. */
+    @ParameterizedTest
+    @CsvSource({"63, FLOW_LIMIT", "64, ACCEPTED"})
+    void namesOfEarlierChangesInABatchCountAgainstTheLimit(int maxFlowCount, Outcome.Code expected) {
+        ContainmentFixture fixture = new ContainmentFixture(createWideDiamond());
+        Submit.Builder submit = Submit.newBuilder().setDryRun(true).setMaxFlowCount(maxFlowCount);
+        for (int port = 1; port <= 2; port++) {
             submit.addChanges(FlowChange.newBuilder()
-                    .setPut(createFlow(port, "a", "e").toBuilder().addExcludeDomains("b")));
+                    .setPut(createFlow(port, "a", "e").toBuilder()
+                            .clearDestination()
+                            .setGroupIp(0xef01_0101)
+                            .addAllDestinations(RECEIVERS)));
         }
 
-        assertThat(submitChanges(fixture, submit)).isEqualTo(Outcome.Code.FLOW_LIMIT);
+        assertThat(submitChanges(fixture, submit)).isEqualTo(expected);
+    }
+
+    /** A flow between the two LANs has 64 classifiers, and counts as 8 in its domain. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void classifiersCountAgainstTheLimitOfTheirDomain(boolean hasRegions) {
+        ContainmentFixture fixture = new ContainmentFixture(createWideDiamond(), hasRegions ? REGION_IDS : Map.of());
+        reportHeap(fixture, "a", 10 * HEAP_BYTES);
+        int plainCount = 10 * MAX_FLOW_COUNT;
+        FlowSpec wide = createFlow(100, "a", "e").toBuilder()
+                .setSource("lan-a")
+                .setDestination("lan-e")
+                .build();
+        fixture.putFlow(wide, 1_000);
+        fixture.simulation.cluster().getGroup("parent").injectFault(Group.Fault.KILL, 0, false);
+        fixture.runForMs(5_000);
+        assertThat(checkFlows(fixture, "a", plainCount - 8)).isEqualTo(Outcome.Code.ACCEPTED);
+        assertThat(checkFlows(fixture, "a", plainCount - 7)).isEqualTo(Outcome.Code.FLOW_LIMIT);
+
+        fixture.simulation.getOperator().deleteFlow(wide.getId());
+        fixture.runForMs(2_000);
+        assertThat(checkFlows(fixture, "a", plainCount)).isEqualTo(Outcome.Code.ACCEPTED);
+    }
+
+    @Test
+    void replacementsThatAnAbsentSourceNeverGotDoNotCount() {
+        ChainFixture fixture = new ChainFixture("200 a b c");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "c"), 2_000);
+        fixture.cluster.getGroup("a").injectFault(Group.Fault.KILL, SECONDS.toNanos(20), true);
+        fixture.runForMs(2_000);
+        for (int port = 2; port <= 50; port++) {
+            fixture.putFlow(flow.toBuilder().setPort(port), 20);
+        }
+        assertThat(readFlowCount(fixture)).isEqualTo(2);
+
+        fixture.runForMs(25_000);
+        assertThat(readFlowCount(fixture)).isEqualTo(1);
+        assertThat(fixture.isForwarding(flow)).isFalse();
+        assertThat(fixture.isForwarding(flow.toBuilder().setPort(50).build())).isTrue();
     }
 
     @Test
@@ -205,6 +257,10 @@ class HeapLimitTest {
         fixture.fabric.getDomainSwitches("a").forEach(node -> node.getHost().setIsolated(true));
         fixture.putFlow(fixture.createFlow("b", "c").setId(flow.getId()), 5_000);
 
+        assertThat(readFlowCount(fixture)).isEqualTo(2);
+    }
+
+    private static int readFlowCount(ChainFixture fixture) {
         List<Integer> flowCounts = new ArrayList<>();
         fixture.cluster
                 .getOperator()
@@ -212,8 +268,7 @@ class HeapLimitTest {
                         GatewayMessage.newBuilder().setGetIngressUsage(GetIngressUsage.getDefaultInstance()),
                         reply -> flowCounts.add(reply.getIngressUsage().getFlowCount()));
         fixture.runForMs(1_000);
-
-        assertThat(flowCounts).containsExactly(2);
+        return Iterables.getOnlyElement(flowCounts);
     }
 
     @Test
@@ -236,6 +291,37 @@ class HeapLimitTest {
                         fixture.simulation.cluster().getGroup("parent").copyStore()))
                 .extracting(record -> record.getSpec().getId())
                 .containsExactlyInAnyOrder("flow-4", "flow-5");
+    }
+
+    /** Adds {@link #RECEIVERS} to domain e, and a LAN of 8 prefixes to a and to e. */
+    private static Network createWideDiamond() {
+        Network diamond = createDiamond(500, 1);
+        List<Endpoint> endpoints = new ArrayList<>(diamond.endpoints());
+        for (String domain : List.of("a", "e")) {
+            String switchId =
+                    diamond.getEndpoint(NetworkBuilder.getEndpointId(domain, 0)).switchId();
+            int address = 0xc000_0000 | endpoints.size() << 16;
+            List<Prefix> prefixes = IntStream.range(0, 8)
+                    .mapToObj(index -> Prefixes.create(address | index << 9, 24))
+                    .toList();
+            endpoints.add(new Endpoint(
+                    "lan-" + domain,
+                    switchId,
+                    0,
+                    Network.UNASSIGNED,
+                    Network.UNASSIGNED,
+                    new Lan(prefixes, address + 1, List.of(), 0x0600_0000_0001L, 0)));
+            for (String id : domain.equals("e") ? RECEIVERS : List.<String>of()) {
+                endpoints.add(new Endpoint(
+                        id,
+                        switchId,
+                        0xac10_0000 + endpoints.size(),
+                        Network.UNASSIGNED,
+                        Network.UNASSIGNED,
+                        Lan.NONE));
+            }
+        }
+        return new Network(diamond.domains(), diamond.switches(), diamond.links(), endpoints);
     }
 
     private static ContainmentFixture createFixture(Map<String, String> regionIds) {

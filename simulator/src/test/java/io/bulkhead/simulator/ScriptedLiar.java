@@ -82,7 +82,7 @@ final class ScriptedLiar implements DomainWrapper {
                     if (message.hasHello()) {
                         script.helloReport = message.getHello().getReport();
                         connection.send(script.helloFilter.apply(message));
-                    } else if (message.hasStaleWelcome()) {
+                    } else if (!message.hasReport()) {
                         connection.send(message);
                     } else {
                         script.reportCount++;

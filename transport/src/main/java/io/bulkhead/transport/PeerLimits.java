@@ -19,7 +19,7 @@ public record PeerLimits(
     private static final int MIB = 1 << 20;
 
     /**
-     * For a child, which may be hostile. The burst covers a Hello of about 200,000 flows. A crafted message can grow 30-fold when it is decoded, so the burst must also stay far below the heap.
+     * For a child, which may be hostile. A larger message travels in parts. A crafted message can grow 30-fold when it is decoded, so the burst must also stay far below the heap.
      */
     public static final PeerLimits CHILD = new PeerLimits(8 * MIB, MIB, 12 * MIB, 1_000, 10_000);
 

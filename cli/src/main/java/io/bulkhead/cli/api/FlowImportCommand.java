@@ -10,7 +10,6 @@ import io.bulkhead.client.ChangeResult;
 import io.bulkhead.client.FlowQuery;
 import io.bulkhead.client.Problem;
 import io.bulkhead.model.FlowFiles;
-import io.bulkhead.model.FlowOverlay;
 import io.bulkhead.model.FlowSheet;
 import io.bulkhead.model.FlowSheet.Row;
 import io.bulkhead.model.FlowSheet.RowError;
@@ -97,17 +96,12 @@ final class FlowImportCommand extends ApiCommand {
             printMessage("Warning: ignoring the unknown columns " + String.join(", ", sheet.getIgnoredColumns()));
         }
         errors.addAll(sheet.getErrors());
-        if (sheet.getRows().stream().anyMatch(this::needsQuota)) {
-            FlowLimitCheck.checkLimits(
-                    client,
-                    sheet.getRows().stream()
-                            .filter(this::addsFlow)
-                            .map(Row::spec)
-                            .toList(),
-                    sheet.getRows().stream()
-                            .mapToLong(this::countAddedExclusions)
-                            .sum());
-        }
+        FlowLimitCheck.checkLimits(
+                client,
+                Maps.transformValues(storedFlows, StoredFlow::spec),
+                sheet.getRows().stream()
+                        .map(row -> row.mergeSpec(findStoredSpec(row)))
+                        .toList());
         List<Row> validRows = validateRows(client, sheet.getRows());
         List<Row> importedRows =
                 !dryRun && (errors.isEmpty() || skipInvalid) ? importRows(client, validRows) : List.of();
@@ -142,20 +136,6 @@ final class FlowImportCommand extends ApiCommand {
     private @Nullable FlowSpec findStoredSpec(Row row) {
         StoredFlow stored = storedFlows.get(row.spec().getId());
         return stored == null ? null : stored.spec();
-    }
-
-    /** A flow with a new match counts beside the one that it replaces, until the switches have dropped that. */
-    private boolean addsFlow(Row row) {
-        return !FlowOverlay.hasSameMatches(findStoredSpec(row), row.spec());
-    }
-
-    private boolean needsQuota(Row row) {
-        StoredFlow stored = storedFlows.get(row.spec().getId());
-        return stored == null || addsFlow(row) || FlowOverlay.exceedsExclusionAllowance(stored.spec(), row.spec());
-    }
-
-    private int countAddedExclusions(Row row) {
-        return FlowOverlay.countAddedExclusions(findStoredSpec(row), row.spec());
     }
 
     /** Returns the valid rows, and adds an error for each of the others. */

@@ -2,14 +2,14 @@ package io.bulkhead.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
-import com.google.common.math.LongMath;
 import io.bulkhead.client.BulkheadClient;
-import io.bulkhead.model.FlowLimits;
+import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
-import io.bulkhead.model.Receivers;
+import io.bulkhead.model.FlowWeights;
+import io.bulkhead.model.match.Prefixes;
 import java.io.IOException;
-import java.math.RoundingMode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,45 +18,45 @@ import java.util.Map;
 final class FlowLimitCheck {
     private FlowLimitCheck() {}
 
-    static void checkLimits(BulkheadClient client, List<FlowSpec> newRequests, long newExclusionCount)
+    static void checkLimits(BulkheadClient client, Map<String, FlowSpec> storedById, List<FlowSpec> requests)
             throws IOException {
-        List<FlowSpec> newFlows = newRequests.stream()
-                .flatMap(request -> Receivers.listFlows(request).stream())
-                .toList();
-        JsonNode limits = client.getJson("/v1/limits", Map.of());
-        int exclusionFlowCount = Math.toIntExact(
-                LongMath.divide(newExclusionCount, FlowLimits.EXCLUSIONS_PER_FLOW, RoundingMode.CEILING));
-        String exclusions = exclusionFlowCount == 0
-                ? ""
-                : ", of which " + exclusionFlowCount + " stand for " + newExclusionCount + " exclude_domains entries,";
-        checkLimit(limits, newFlows.size() + exclusionFlowCount, exclusions, "the parent's replicas and the gateways");
-        Map<String, String> domainsByEndpoint = new HashMap<>();
+        Map<String, EndpointEntry> endpointsById = new HashMap<>();
+        Map<String, String> childrenByEndpoint = new HashMap<>();
         for (JsonNode endpoint : client.getJson("/v1/endpoints", Map.of()).path("endpoints")) {
-            domainsByEndpoint.put(
-                    endpoint.path("id").asText(), endpoint.path("domain").asText());
+            EndpointEntry.Builder entry =
+                    EndpointEntry.newBuilder().setId(endpoint.path("id").asText());
+            endpoint.path("prefixes").forEach(prefix -> entry.addPrefixes(Prefixes.parsePrefix(prefix.asText())));
+            endpointsById.put(entry.getId(), entry.build());
+            childrenByEndpoint.put(entry.getId(), endpoint.path("domain").asText());
         }
-        checkDomainLimits(limits.path("domains"), domainsByEndpoint, newFlows);
+        JsonNode limits = client.getJson("/v1/limits", Map.of());
         Map<String, String> membersByEndpoint = new HashMap<>();
         for (JsonNode member : limits.path("members")) {
             member.path("endpoints")
                     .forEach(endpoint -> membersByEndpoint.put(
                             endpoint.asText(), member.path("id").asText()));
         }
-        checkDomainLimits(limits.path("members"), membersByEndpoint, newFlows);
-    }
 
-    private static void checkDomainLimits(
-            JsonNode limits, Map<String, String> domainsByEndpoint, List<FlowSpec> newFlows) throws IOException {
-        Multiset<String> ingressDomains = HashMultiset.create();
-        for (FlowSpec spec : newFlows) {
-            ingressDomains.add(domainsByEndpoint.getOrDefault(spec.getSource(), ""));
-            if (spec.getBidirectional()) {
-                ingressDomains.add(domainsByEndpoint.getOrDefault(spec.getDestination(), ""));
+        int totalWeight = 0;
+        Multiset<String> weightsById = HashMultiset.create();
+        for (FlowSpec request : requests) {
+            FlowWeights.Charge charge = FlowWeights.computeCharge(
+                    storedById.get(request.getId()),
+                    request,
+                    id -> endpointsById.getOrDefault(
+                            id, EndpointEntry.newBuilder().setId(id).build()));
+            totalWeight += charge.weight();
+            for (FlowWeights.SourceCharge added : charge.sources()) {
+                String child = childrenByEndpoint.getOrDefault(added.source().getId(), "");
+                String domain = membersByEndpoint.getOrDefault(added.source().getId(), child);
+                weightsById.add(domain, added.domainWeight());
+                weightsById.add(child, domain.equals(child) ? 0 : added.regionWeight());
             }
         }
-        for (JsonNode limit : limits) {
+        checkLimit(limits, totalWeight, "", "the parent's replicas and the gateways");
+        for (JsonNode limit : Iterables.concat(limits.path("domains"), limits.path("members"))) {
             String id = limit.path("id").asText();
-            checkLimit(limit, ingressDomains.count(id), " that start in " + id, "the replicas of " + id);
+            checkLimit(limit, weightsById.count(id), " that start in " + id, "the replicas of " + id);
         }
     }
 

@@ -2,6 +2,7 @@ package io.bulkhead.controller.domain;
 
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.MultipartHandler;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.domain.allocation.LocalRouter;
 import io.bulkhead.controller.domain.allocation.RoutingQueue;
@@ -43,6 +44,7 @@ public final class DomainController implements Controller {
     private final LocalRouter localRouter;
     private final PlanTable plans;
     private final ParentClient parent;
+    private final PeerHandler<ParentMessage, ChildMessage> parentHandler;
     private final RuleAdopter adopter;
     private final GatewayService gateways;
     private final LegCounters legCounters;
@@ -91,6 +93,7 @@ public final class DomainController implements Controller {
         flows.drops.restore(store, dataPlane, context.generations);
         activator.restore(store);
         parent.restore(store);
+        parentHandler = MultipartHandler.wrapUplink(parent.getUplink(), environment);
         failures = new PathFailures(context, resources, flows);
         context.switchResources.setFlowSource(flows::getFlowsAt);
         adopter = new RuleAdopter(context, fences, hops, flows, updater, activator);
@@ -107,7 +110,7 @@ public final class DomainController implements Controller {
     }
 
     public PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
-        return parent.getUplink();
+        return parentHandler;
     }
 
     public DataPlane.Listener getSwitchListener() {

@@ -2,6 +2,7 @@ package io.bulkhead.controller.region;
 
 import com.google.protobuf.ByteString;
 import io.bulkhead.allocation.DomainCosts;
+import io.bulkhead.controller.MultipartHandler;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.Quarantines;
 import io.bulkhead.controller.parent.ReportHandler;
@@ -78,6 +79,7 @@ public final class Region implements Uplink.Child {
     private final Acknowledgements acknowledgements;
     private final TokenBucket reportLimit;
     private final Uplink uplink;
+    private final PeerHandler<ParentMessage, ChildMessage> parentHandler;
 
     private final TokenBucket readvertisementLimit = new TokenBucket(1, READVERTISEMENT_INTERVAL_NS);
     private final TokenBucket unreadCheckLimit = new TokenBucket(1, UNREAD_CHECK_INTERVAL_NS);
@@ -121,6 +123,7 @@ public final class Region implements Uplink.Child {
         acknowledgements = new Acknowledgements(context, report);
         reportLimit = new TokenBucket(REPORT_BURST_COUNT, REPORT_INTERVAL_NS);
         uplink = new Uplink(context.environment(), this);
+        parentHandler = MultipartHandler.wrapUplink(uplink, context.environment());
         for (ByteString value : store.getTable(LogBatch.PARENT_TERM_TABLE).values()) {
             uplink.restoreRecord(LogBatch.parseValue(UplinkRecord.parser(), value));
         }
@@ -129,7 +132,7 @@ public final class Region implements Uplink.Child {
     }
 
     public PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
-        return uplink;
+        return parentHandler;
     }
 
     public int getActiveRequestCount() {

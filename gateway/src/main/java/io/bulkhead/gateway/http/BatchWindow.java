@@ -32,8 +32,12 @@ final class BatchWindow {
         this.vertx = vertx;
     }
 
-    /** Calls {@code sender}, for each {@code owner} in order of arrival, or fails with 429 without calling it. */
-    <T> Future<T> sendBatch(String owner, int changeCount, Supplier<Future<T>> sender) {
+    /**
+     * Calls {@code sender}, for each {@code owner} in order of arrival, or fails with 429 without calling it. A batch whose
+     * {@code weight} exceeds the window is sent alone.
+     */
+    <T> Future<T> sendBatch(String owner, int weight, Supplier<Future<T>> sender) {
+        int changeCount = Math.min(weight, MAX_SENT_CHANGE_COUNT);
         if (!queuedChanges.hasRoom(owner, changeCount, MAX_QUEUED_CHANGE_COUNT)) {
             return Future.failedFuture(createOverloadError());
         }

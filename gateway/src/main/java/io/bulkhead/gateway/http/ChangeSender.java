@@ -3,9 +3,12 @@ package io.bulkhead.gateway.http;
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.gateway.parent.ScanQueue;
+import io.bulkhead.model.FlowWeights;
 import io.bulkhead.protocol.AuditItem;
 import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.FlowChange;
+import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.OperationQuery;
@@ -50,9 +53,8 @@ public final class ChangeSender {
         if (!submit.getDryRun()) {
             message.setCaller(createCaller(request));
         }
-        int changeCount = submit.getChangesCount();
-        Future<LeaderMessage> response = changeCount > 1
-                ? window.sendBatch(request.getOwner(), changeCount, () -> sendMessage(message))
+        Future<LeaderMessage> response = submit.getChangesCount() > 1
+                ? window.sendBatch(request.getOwner(), computeWeight(submit), () -> sendMessage(message))
                 : sendMessage(message);
         return response.map(reply -> {
             List<Outcome> outcomes = reply.getSubmitReply().getOutcomesList();
@@ -62,6 +64,16 @@ public final class ChangeSender {
             }
             return outcomes;
         });
+    }
+
+    /** A change of a stream is one for each of its receivers. */
+    private int computeWeight(Submit submit) {
+        int weight = 0;
+        for (FlowChange change : submit.getChangesList()) {
+            FlowRecord deleted = change.hasPut() ? null : parent.getMirror().findFlow(change.getDelete());
+            weight += FlowWeights.computeRequestWeight(deleted == null ? change.getPut() : deleted.getSpec());
+        }
+        return weight;
     }
 
     /** Sends any other change, and fails if the parent rejects it. {@code auditItem} describes it. */

@@ -63,7 +63,6 @@ public final class FlowMirror {
     private final int[] healthCounts = new int[FlowHealths.LEVELS.size()];
     private final List<Listener> listeners = new ArrayList<>();
     private SequenceGaps gaps = SequenceGaps.getDefaultInstance();
-    private long exclusionCount;
     private long sequence;
     private long purgedSequence;
     private boolean hasMore;
@@ -134,11 +133,6 @@ public final class FlowMirror {
         return flows;
     }
 
-    /** Returns the total length of all flows' {@code exclude_domains}. */
-    long getExclusionCount() {
-        return exclusionCount;
-    }
-
     /** Returns whether every flow is at least as new as it was at {@code requiredSequence}. */
     public boolean hasReached(long requiredSequence) {
         return !hasMore && sequence >= requiredSequence;
@@ -176,7 +170,6 @@ public final class FlowMirror {
         joinedFlows.clear();
         Arrays.fill(stateCounts, 0);
         Arrays.fill(healthCounts, 0);
-        exclusionCount = 0;
         sequence = 0;
         purgedSequence = 0;
         listeners.forEach(Listener::onCleared);
@@ -228,9 +221,6 @@ public final class FlowMirror {
     private void adjustCounts(FlowRecord record, int increment) {
         stateCounts[record.getState().getNumber()] += increment;
         if (record.getState() != FlowState.DELETED) {
-            exclusionCount += (long) increment
-                    * record.getSpec().getExcludeDomainsCount()
-                    * Math.max(1, record.getReceiversCount());
             healthCounts[FlowHealths.computeHealth(record).getLevelValue()] += increment;
         }
     }

@@ -3,10 +3,12 @@ package io.bulkhead.gateway.parent;
 import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.Envelope;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.GetSequence;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Leadership;
+import io.bulkhead.protocol.MultipartConnection;
 import io.bulkhead.protocol.Subscribe;
 import io.bulkhead.protocol.TokenSet;
 import io.bulkhead.transport.ConnectionListener;
@@ -16,9 +18,11 @@ import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +44,8 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
     private final Duration timeout;
     private final FlowMirror mirror = new FlowMirror();
     private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+    private final Map<Connection<GatewayMessage>, MultipartConnection<LeaderMessage, GatewayMessage>> sessions =
+            new HashMap<>();
     private final List<SequenceWaiter> sequenceWaiters = new ArrayList<>();
 
     private InventoryIndex inventory = new InventoryIndex(ParentInventory.getDefaultInstance());
@@ -73,10 +79,10 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
 
     /** Returns how many flows both this gateway and the parent can hold. */
     public int getMaxFlowCount() {
-        int flowCount = Math.min(
+        return Math.min(
                 FlowLimits.GATEWAY.computeMaxFlowCount(Runtime.getRuntime().maxMemory()),
-                FlowLimits.PARENT.computeMaxFlowCount(parentHeapSupplier.getAsLong()));
-        return (int) Math.max(0, flowCount - mirror.getExclusionCount() / FlowLimits.EXCLUSIONS_PER_FLOW);
+                FlowLimits.computeParentMaxFlowCount(
+                        parentHeapSupplier.getAsLong(), inventory.getInventory().getAuditLogMib()));
     }
 
     public FlowMirror getMirror() {
@@ -169,17 +175,33 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
 
     @Override
     public void onMessage(Connection<GatewayMessage> connection, LeaderMessage message) {
+        sessions.computeIfAbsent(connection, this::createSession).receiveMessage(message, Long.MAX_VALUE);
+    }
+
+    private MultipartConnection<LeaderMessage, GatewayMessage> createSession(Connection<GatewayMessage> connection) {
+        return new MultipartConnection<>(
+                connection,
+                Envelope.LEADER,
+                Envelope.GATEWAY,
+                (task, onDone) -> {
+                    task.run();
+                    onDone.run();
+                },
+                message -> dispatchMessage(Objects.requireNonNull(sessions.get(connection)), message));
+    }
+
+    private void dispatchMessage(Connection<GatewayMessage> session, LeaderMessage message) {
         if (message.hasLeadership()) {
-            followLeader(connection, message.getLeadership());
-        } else if (connection == leader) {
+            followLeader(session, message.getLeadership());
+        } else if (session == leader) {
             onLeaderMessage(message);
         }
     }
 
     @Override
     public void onDisconnected(Connection<GatewayMessage> connection) {
-
-        if (connection == leader) {
+        Connection<GatewayMessage> session = sessions.remove(connection);
+        if (session != null && session == leader) {
             LOG.info("Lost the session with the parent's term {}", term);
             leader = null;
             leaderLostAtNs = System.nanoTime();

@@ -8,6 +8,7 @@ import io.bulkhead.adversary.Lie;
 import io.bulkhead.adversary.LyingDomain;
 import io.bulkhead.adversary.LyingRegion;
 import io.bulkhead.controller.Controller;
+import io.bulkhead.controller.MultipartHandler;
 import io.bulkhead.controller.PatchedStore;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.domain.DomainCleanup;
@@ -22,6 +23,8 @@ import io.bulkhead.model.network.RegionSplitter;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.session.SwitchDriver;
 import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.Envelope;
+import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.InteriorReply;
 import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.LeaderMessage;
@@ -82,8 +85,7 @@ public final class Cluster {
                     mode,
                     Objects.requireNonNull(parentInventories.get(Network.PARENT_GROUP)),
                     message -> parentInputListener.accept(message));
-            replicatedParent.addClient(
-                    new Peer<>(operator.getHost(), "gateway", operator), Role.GATEWAY, LeaderMessage.parser());
+            replicatedParent.addClient(createGatewayPeer(), Role.GATEWAY, LeaderMessage.parser());
         }
         parentInventories.forEach((id, inventory) -> {
             if (inventory.hasOutsideDomain() || mode == ParentMode.MODEL) {
@@ -183,6 +185,22 @@ public final class Cluster {
         parentInventories.values().forEach(listener);
     }
 
+    private Peer<LeaderMessage, GatewayMessage> createGatewayPeer() {
+        Host host = operator.getHost();
+        return new Peer<>(
+                host,
+                "gateway",
+                new MultipartHandler<>(
+                        operator,
+                        Envelope.LEADER,
+                        Envelope.GATEWAY,
+                        (task, onDone) -> {
+                            task.run();
+                            host.schedule(0, onDone);
+                        },
+                        MultipartHandler.NO_LIMIT));
+    }
+
     /** Sends a gateway's request to a domain's latest leader, on a connection of its own. It is not retried. */
     public void sendInteriorRequest(String domainId, InteriorRequest request, Consumer<InteriorReply> onReply) {
         Peer<InteriorRequest, InteriorReply> server = Objects.requireNonNull(gatewayHandlers.get(domainId));
@@ -252,9 +270,7 @@ public final class Cluster {
             return region;
         }
         addParentLeader(new Peer<>(leader.host, id, controller.getChildHandler()));
-        scheduleConnect(
-                new Peer<>(operator.getHost(), "gateway", operator),
-                new Peer<>(leader.host, id, controller.getGatewayHandler()));
+        scheduleConnect(createGatewayPeer(), new Peer<>(leader.host, id, controller.getGatewayHandler()));
         return controller;
     }
 

@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.access;
 
 import com.google.protobuf.UInt64Value;
 import io.bulkhead.controller.Environment;
+import io.bulkhead.model.FlowLimits;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.AuditItem;
 import io.bulkhead.protocol.AuditRecord;
@@ -24,9 +25,6 @@ import java.util.stream.Stream;
 
 /** Makes each gateway request take effect once and be audited, and answers those that are not about routing. */
 public final class AccessServices {
-    /** About 200,000 single changes, or 500,000 in batches. */
-    private static final int DEFAULT_AUDIT_LOG_MIB = 32;
-
     /** By default that keeps the replies to at least 90,000 single changes, which is 45 minutes at 2,000 per minute. */
     private static final int AUDIT_BYTES_PER_REPLY_BYTE = 4;
 
@@ -77,7 +75,7 @@ public final class AccessServices {
         this.conditionSupplier = conditionSupplier;
         this.broadcaster = broadcaster;
         tokens = new TokenTable(contents, writer);
-        long auditLogBytes = (long) (auditLogMib == 0 ? DEFAULT_AUDIT_LOG_MIB : auditLogMib) << 20;
+        long auditLogBytes = (long) (auditLogMib == 0 ? FlowLimits.DEFAULT_AUDIT_LOG_MIB : auditLogMib) << 20;
         replies = new ReplyCache(contents, writer, auditLogBytes / AUDIT_BYTES_PER_REPLY_BYTE, environment::getTimeNs);
         auditLog = new AuditLog(contents, writer, auditLogBytes);
         alarms = new AlarmLog(contents, writer);
@@ -127,6 +125,10 @@ public final class AccessServices {
             GatewayMessage request, Function<GatewayMessage, LeaderMessage> routingHandler) {
         if (!request.hasCaller()) {
             return dispatchRequest(request, routingHandler);
+        }
+        if (request.getSubmit().hasMaxFlowCount()) {
+            replies.scaleLimit(request.getSubmit().getMaxFlowCount());
+            histories.scaleLimit(request.getSubmit().getMaxFlowCount());
         }
         Caller caller = request.getCaller();
         // Before the stored reply, which a revoked token may not read either.

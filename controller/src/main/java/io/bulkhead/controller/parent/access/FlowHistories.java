@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.protocol.FlowHistory;
 import io.bulkhead.protocol.FlowHistoryChanges;
@@ -17,6 +18,7 @@ import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -39,10 +41,20 @@ final class FlowHistories {
     /** Above the 240,000 changes of loading 120,000 flows. A longer queue is written even while busy. */
     private static final int MAX_QUEUE_LENGTH = 300_000;
 
+    /** Decoded, a change takes ten times the memory. */
+    private record EncodedChanges(ByteString bytes, LongList historyKeys) {
+        List<Change> decodeChanges() {
+            return AccessTable.HISTORY_CHANGES
+                    .parseValue(FlowHistoryChanges.parser(), bytes)
+                    .getChangesList();
+        }
+    }
+
     private final Consumer<Write> writer;
     private final Long2ObjectMap<ByteString> histories;
-    private final NavigableMap<Long, FlowHistoryChanges> queue = new TreeMap<>();
+    private final NavigableMap<Long, EncodedChanges> queue = new TreeMap<>();
     private final List<Change> newChanges = new ArrayList<>();
+    private int maxQueueLength = MAX_QUEUE_LENGTH;
     private int queueLength;
     private long lastQueueKey;
 
@@ -51,8 +63,16 @@ final class FlowHistories {
         histories = new Long2ObjectOpenHashMap<>(AccessTable.HISTORIES.getEntries(contents));
         AccessTable.HISTORY_CHANGES
                 .getEntries(contents)
-                .forEach((key, bytes) ->
-                        queueChanges(key, AccessTable.HISTORY_CHANGES.parseValue(FlowHistoryChanges.parser(), bytes)));
+                .forEach((key, bytes) -> queueChanges(
+                        key,
+                        bytes,
+                        AccessTable.HISTORY_CHANGES
+                                .parseValue(FlowHistoryChanges.parser(), bytes)
+                                .getChangesList()));
+    }
+
+    void scaleLimit(int maxFlowCount) {
+        maxQueueLength = (int) FlowLimits.scaleParentBuffer(MAX_QUEUE_LENGTH, maxFlowCount);
     }
 
     void addChange(FlowRecord flow, int sourceDomain) {
@@ -70,31 +90,37 @@ final class FlowHistories {
 
     /** Must run in the step that logs the changed flows. */
     void writeQueuedChanges(boolean isBusy) {
-        int mergeCount = Math.max(queueLength - MAX_QUEUE_LENGTH, isBusy ? 0 : ENTRIES_PER_STEP);
+        int mergeCount = Math.max(queueLength - maxQueueLength, isBusy ? 0 : ENTRIES_PER_STEP);
         while (mergeCount > 0 && !queue.isEmpty()) {
-            Map.Entry<Long, FlowHistoryChanges> oldest = queue.pollFirstEntry();
-            oldest.getValue().getChangesList().forEach(this::mergeChange);
+            Map.Entry<Long, EncodedChanges> oldest = queue.pollFirstEntry();
+            oldest.getValue().decodeChanges().forEach(this::mergeChange);
             writer.accept(AccessTable.HISTORY_CHANGES.createWrite(oldest.getKey(), null));
-            queueLength -= oldest.getValue().getChangesCount();
-            mergeCount -= oldest.getValue().getChangesCount();
+            queueLength -= oldest.getValue().historyKeys().size();
+            mergeCount -= oldest.getValue().historyKeys().size();
         }
         // A positive count implies an empty queue.
         if (newChanges.size() <= mergeCount) {
             newChanges.forEach(this::mergeChange);
         } else {
             for (List<Change> part : Lists.partition(newChanges, ENTRIES_PER_STEP)) {
-                FlowHistoryChanges changes =
-                        FlowHistoryChanges.newBuilder().addAllChanges(part).build();
-                queueChanges(lastQueueKey + 1, changes);
-                writer.accept(AccessTable.HISTORY_CHANGES.createWrite(lastQueueKey, changes));
+                ByteString bytes = FlowHistoryChanges.newBuilder()
+                        .addAllChanges(part)
+                        .build()
+                        .toByteString();
+                queueChanges(lastQueueKey + 1, bytes, part);
+                writer.accept(AccessTable.HISTORY_CHANGES.createEncodedWrite(lastQueueKey, bytes));
             }
         }
         newChanges.clear();
     }
 
-    private void queueChanges(long key, FlowHistoryChanges changes) {
-        queue.put(key, changes);
-        queueLength += changes.getChangesCount();
+    private void queueChanges(long key, ByteString bytes, List<Change> changes) {
+        queue.put(
+                key,
+                new EncodedChanges(
+                        bytes,
+                        LongList.of(changes.stream().mapToLong(Change::getKey).toArray())));
+        queueLength += changes.size();
         lastQueueKey = Math.max(lastQueueKey, key);
     }
 
@@ -114,7 +140,10 @@ final class FlowHistories {
         long key = computeKey(flowId);
         ByteString history = histories.getOrDefault(key, ByteString.EMPTY);
         for (Change change : Iterables.concat(
-                Iterables.concat(Iterables.transform(queue.values(), FlowHistoryChanges::getChangesList)),
+                Iterables.concat(Iterables.transform(
+                        Iterables.filter(
+                                queue.values(), changes -> changes.historyKeys().contains(key)),
+                        EncodedChanges::decodeChanges)),
                 newChanges)) {
             if (change.getKey() == key) {
                 history = change.hasEntry() ? appendEntry(history, change.getEntry()) : ByteString.EMPTY;

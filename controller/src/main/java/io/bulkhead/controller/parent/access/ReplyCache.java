@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.access;
 
+import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.SharedUsage;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.Caller;
@@ -49,9 +50,10 @@ final class ReplyCache {
     private final long clockOffsetMs;
     private final Long2ObjectLinkedOpenHashMap<StoredReply> replies = new Long2ObjectLinkedOpenHashMap<>();
     private final SharedUsage bytes = new SharedUsage();
+    private long maxBatchBytes = MAX_BATCH_BYTES;
     private long lastSequence;
 
-    /** @param minBytes the size below which replies stay after their retention time */
+    /** @param minBytes the size below which replies stay after their retention time, if that is well within the limit */
     ReplyCache(StoreContents contents, Consumer<Write> writer, long minBytes, LongSupplier timeNsSupplier) {
         this.minBytes = minBytes;
         this.timeNsSupplier = timeNsSupplier;
@@ -67,6 +69,10 @@ final class ReplyCache {
                         - timeNsSupplier.getAsLong() / 1_000_000;
     }
 
+    void scaleLimit(int maxFlowCount) {
+        maxBatchBytes = FlowLimits.scaleParentBuffer(MAX_BATCH_BYTES, maxFlowCount);
+    }
+
     /** Returns the reply to an earlier attempt of the request, or null if this is the first. */
     @Nullable
     LeaderMessage findReply(Caller caller) {
@@ -80,15 +86,13 @@ final class ReplyCache {
     boolean hasCapacityFor(GatewayMessage request) {
         int changeCount = request.getSubmit().getChangesCount();
         return bytes.getCharge(request.getCaller().getName())
-                < MAX_BATCH_BYTES
-                        + (changeCount <= 1 ? RESERVED_BYTES : 0)
-                        + (request.hasSubmit() ? 0 : RESERVED_BYTES);
+                < maxBatchBytes + (changeCount <= 1 ? RESERVED_BYTES : 0) + (request.hasSubmit() ? 0 : RESERVED_BYTES);
     }
 
     /** Returns an alarm's condition for each token whose batches are refused. */
     List<Alarm> listConditions() {
         return bytes.getOwners().stream()
-                .filter(owner -> bytes.getCharge(owner) >= MAX_BATCH_BYTES)
+                .filter(owner -> bytes.getCharge(owner) >= maxBatchBytes)
                 .map(owner -> Alarm.newBuilder()
                         .setKind("reply_limit_reached")
                         .setSubject(owner)
@@ -113,7 +117,9 @@ final class ReplyCache {
     /** Must precede {@link #hasCapacityFor}. */
     void evictExpiredReplies() {
         for (int evictionCount = 0;
-                evictionCount < MAX_EVICTIONS_PER_REQUEST && bytes.getTotal() > minBytes && isOldestExpired();
+                evictionCount < MAX_EVICTIONS_PER_REQUEST
+                        && bytes.getTotal() > Math.min(minBytes, maxBatchBytes / 2)
+                        && isOldestExpired();
                 evictionCount++) {
             writer.accept(AccessTable.REPLIES.createWrite(replies.firstLongKey(), null));
             StoredReply evicted = replies.removeFirst();

@@ -1,81 +1,78 @@
 package io.bulkhead.controller.parent.api;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.MemberLimits;
-import io.bulkhead.model.EndpointEntry;
-import io.bulkhead.model.FlowLimits;
+import io.bulkhead.controller.parent.state.StoredWeights;
+import io.bulkhead.model.FlowWeights;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** How many flows one request may still add before the heap of the parent, a gateway or a child would be too small. */
+/** What one request may still add before the heap of the parent, a gateway or a child would be too small. */
 final class FlowQuota {
     /** A domain or a region in which a flow starts. */
-    private record Ingress(String id, int maxFlowCount, IntSupplier storedCount) {}
+    private static final class Ingress {
+        final String id;
+        final int maxWeight;
+        long weight;
+
+        Ingress(String id, int maxWeight, int weight) {
+            this.id = id;
+            this.maxWeight = maxWeight;
+            this.weight = weight;
+        }
+    }
 
     private final Children children;
-    private final int maxFlowCount;
-    private final Map<String, Integer> flowCountsById = new HashMap<>();
-    private int flowCount;
+    private final StoredWeights stored;
+    private final int maxWeight;
+    private final Map<String, Ingress> ingressesById = new HashMap<>();
+    private int weight;
 
-    /** Those that the request has added. {@link #maxFlowCount} is already reduced by the stored ones. */
-    private int exclusionCount;
-
-    /** @param flowCount the stored flows, including those whose deletion is not confirmed yet */
-    FlowQuota(Children children, Submit submit, int flowCount) {
+    FlowQuota(Children children, Submit submit, StoredWeights stored) {
+        this.stored = stored;
         this.children = children;
-        maxFlowCount = submit.hasMaxFlowCount() ? submit.getMaxFlowCount() : Integer.MAX_VALUE;
-        this.flowCount = flowCount;
+        maxWeight = submit.hasMaxFlowCount() ? submit.getMaxFlowCount() : Integer.MAX_VALUE;
+        weight = stored.getTotalWeight();
     }
 
-    /** Counts new flows whose directions enter the network at {@code sources}, or returns why they are all rejected. */
+    /** Counts all of {@code charge}, or returns why its put is rejected. */
     @Nullable
-    Outcome tryAddFlows(int count, List<EndpointEntry> sources) {
-        if (!hasRoomFor(count)) {
-            return createTotalRejection();
+    Outcome tryAddCharge(FlowWeights.Charge charge) {
+        if (charge.weight() > 0 && charge.weight() > maxWeight - weight) {
+            return createRejection(maxWeight + " flows", "the parent's replicas and the gateways");
         }
-        List<Ingress> ingresses = new ArrayList<>();
-        for (EndpointEntry source : sources) {
-            Child child = children.getChild(source.getDomain());
-            ingresses.add(new Ingress(child.id, child.getMaxFlowCount(), child.ingressFlows::size));
-            MemberLimits.Limit limit = child.memberLimits.findLimit(source);
+        Multiset<Ingress> addedWeights = LinkedHashMultiset.create();
+        for (FlowWeights.SourceCharge added : charge.sources()) {
+            Child child = children.getChild(added.source().getDomain());
+            addedWeights.add(
+                    ingressesById.computeIfAbsent(
+                            child.id,
+                            id -> new Ingress(
+                                    id, child.getMaxFlowCount(), stored.getChildWeight(child.number, child.isRegion))),
+                    child.isRegion ? added.regionWeight() : added.domainWeight());
+            MemberLimits.Limit limit = child.memberLimits.findLimit(added.source());
             if (limit != null) {
-                ingresses.add(
-                        new Ingress(limit.id(), limit.maxFlowCount(), () -> child.memberLimits.countFlows(limit)));
+                addedWeights.add(
+                        ingressesById.computeIfAbsent(
+                                limit.id(),
+                                id -> new Ingress(id, limit.maxFlowCount(), child.memberLimits.computeWeight(limit))),
+                        added.domainWeight());
             }
         }
-        for (Ingress ingress : ingresses) {
-            if (flowCountsById.computeIfAbsent(
-                            ingress.id(), unused -> ingress.storedCount().getAsInt())
-                    > ingress.maxFlowCount() - count) {
-                return createRejection(ingress.maxFlowCount() + " flows that start in " + ingress.id(), "its replicas");
+        for (Ingress ingress : addedWeights.elementSet()) {
+            if (ingress.weight + addedWeights.count(ingress) > ingress.maxWeight) {
+                return createRejection(ingress.maxWeight + " flows that start in " + ingress.id, "its replicas");
             }
         }
-        ingresses.forEach(ingress -> flowCountsById.merge(ingress.id(), 1, Integer::sum));
-        flowCount += count;
+        addedWeights.forEachEntry((ingress, added) -> ingress.weight += added);
+        weight += charge.weight();
         return null;
-    }
-
-    void addExclusions(int count) {
-        exclusionCount += count;
-    }
-
-    boolean isFull() {
-        return !hasRoomFor(1);
-    }
-
-    private boolean hasRoomFor(int count) {
-        return flowCount + exclusionCount / FlowLimits.EXCLUSIONS_PER_FLOW <= maxFlowCount - count;
-    }
-
-    Outcome createTotalRejection() {
-        return createRejection(maxFlowCount + " flows", "the parent's replicas and the gateways");
     }
 
     private static Outcome createRejection(String limit, String processes) {

@@ -16,9 +16,9 @@ import io.bulkhead.model.FlowOverlay;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.FlowWeights;
 import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.match.EndpointRules;
-import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.protocol.DiscardOrphans;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.IngressUsage;
@@ -28,7 +28,6 @@ import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.protocol.SubmitReply;
 import io.bulkhead.routing.BoundaryTopology;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +72,7 @@ public final class RequestHandler {
         if (submit.hasMaxFlowCount()) {
             flows.setMaxFlowCount(submit.getMaxFlowCount());
         }
-        FlowQuota quota = new FlowQuota(children, submit, countStoredFlows());
+        FlowQuota quota = new FlowQuota(children, submit, flows.weights);
         // A dry run records its changes here, and any other request in the flow table.
         FlowOverlay overlay = new FlowOverlay(new StoredFlows(topology, flows));
         SubmitReply.Builder reply = SubmitReply.newBuilder();
@@ -86,23 +85,17 @@ public final class RequestHandler {
         return reply.build();
     }
 
-    private int countStoredFlows() {
-        return flows.countFlows(FlowState.PENDING)
-                + flows.countFlows(FlowState.INSTALLED)
-                + flows.countFlows(FlowState.REFUSED);
-    }
-
     IngressUsage getIngressUsage() {
-        IngressUsage.Builder usage = IngressUsage.newBuilder().setFlowCount(countStoredFlows());
+        IngressUsage.Builder usage = IngressUsage.newBuilder().setFlowCount(flows.weights.getTotalWeight());
         for (Child child : children.getAll()) {
             usage.addEntriesBuilder()
                     .setDomain(child.id)
-                    .setFlowCount(child.ingressFlows.size())
+                    .setFlowCount(flows.weights.getChildWeight(child.number, child.isRegion))
                     .setMaxFlowCount(child.getMaxFlowCount());
             for (MemberLimits.Limit limit : child.memberLimits.getLimits()) {
                 usage.addMembersBuilder()
                         .setDomain(limit.id())
-                        .setFlowCount(child.memberLimits.countFlows(limit))
+                        .setFlowCount(child.memberLimits.computeWeight(limit))
                         .setMaxFlowCount(limit.maxFlowCount())
                         .addAllEndpoints(Lists.transform(limit.endpoints(), EndpointEntry::getId));
             }
@@ -165,7 +158,6 @@ public final class RequestHandler {
         if (rejection != null) {
             return rejection;
         }
-        quota.addExclusions(FlowOverlay.countAddedExclusions(stored, spec));
         if (isDryRun) {
             overlay.putFlow(spec);
             return buildAcceptance(0);
@@ -173,7 +165,7 @@ public final class RequestHandler {
         return buildAcceptance(engine.requests.putRequest(spec));
     }
 
-    /** Returns why {@code spec} cannot replace {@code stored}, or null. Counts a new flow in {@code quota}. */
+    /** Returns why {@code spec} cannot replace {@code stored}, or null. Counts what it adds in {@code quota}. */
     private @Nullable Outcome admitPut(FlowSpec spec, @Nullable FlowSpec stored, FlowOverlay overlay, FlowQuota quota) {
         InvalidFieldException matchConflict = overlay.findMatchConflict(spec);
         if (matchConflict != null) {
@@ -183,18 +175,7 @@ public final class RequestHandler {
         if (groupConflict != null) {
             return buildError(Outcome.Code.INVALID, groupConflict);
         }
-        List<FlowSpec> addedFlows = FlowOverlay.listAddedFlows(stored, spec);
-        if (!addedFlows.isEmpty()) {
-            return quota.tryAddFlows(
-                    addedFlows.size(),
-                    addedFlows.stream()
-                            .flatMap(flow -> PacketMatches.listDirections(flow).stream())
-                            .map(direction -> topology.getEndpoint(direction.getSource()))
-                            .toList());
-        }
-        return stored != null && quota.isFull() && FlowOverlay.exceedsExclusionAllowance(stored, spec)
-                ? quota.createTotalRejection()
-                : null;
+        return quota.tryAddCharge(FlowWeights.computeCharge(stored, spec, topology::getEndpoint));
     }
 
     private Outcome handleDelete(FlowChange change, boolean isDryRun, FlowOverlay overlay) {

@@ -100,7 +100,9 @@ public final class MemberLimits {
         return limitsByEndpoint.get(source.getNumber());
     }
 
-    public int countFlows(Limit limit) {
-        return limit.endpoints().stream().mapToInt(flows::countIngressFlows).sum();
+    public int computeWeight(Limit limit) {
+        return limit.endpoints().stream()
+                .mapToInt(flows.weights::getEndpointWeight)
+                .sum();
     }
 }

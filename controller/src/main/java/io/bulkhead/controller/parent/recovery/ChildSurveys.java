@@ -8,6 +8,7 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.match.PacketMatches;
@@ -45,8 +46,10 @@ import org.jspecify.annotations.Nullable;
 public final class ChildSurveys {
     private static final int MAX_PATH_COUNT = 2;
 
-    /** More than fit into an honest child's Hello. Crafted entries are shorter, and would make a region's Hello too large. */
-    private static final int MAX_ENTRY_COUNT = 160_000;
+    private static final int MIN_ENTRY_LIMIT = 160_000;
+
+    /** A request, a status, and a hop for each of two paths. */
+    private static final int ENTRIES_PER_FLOW = 4;
 
     private final ParentContext context;
     private final BoundaryTopology topology;
@@ -136,9 +139,16 @@ public final class ChildSurveys {
                 table.put(hop.getRouteLabel(), hop.getEntryPort(), surveyed);
             }
         }
-        if (topology.getInventory().hasOutsideDomain() && countEntries(child) > MAX_ENTRY_COUNT) {
+        if (topology.getInventory().hasOutsideDomain() && countEntries(child) > computeMaxEntryCount()) {
             addHello(child, hello.toBuilder().clearSurvey().build());
         }
+    }
+
+    /** More entries than the region can have flows for are crafted, and would make its own Hello too large. */
+    public long computeMaxEntryCount() {
+        long maxFlowCount =
+                FlowLimits.REGION.computeMaxFlowCount(context.environment().getMaxHeapBytes());
+        return Math.max(MIN_ENTRY_LIMIT, ENTRIES_PER_FLOW * maxFlowCount);
     }
 
     private void indexUnread(Child child, Hello hello) {

@@ -6,7 +6,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
-import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
@@ -15,7 +14,6 @@ import io.bulkhead.model.match.MatchIndex;
 import io.bulkhead.model.match.MatchRules;
 import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.model.match.Selector;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -33,13 +31,13 @@ import org.jspecify.annotations.Nullable;
 /** The indexes of all flows. */
 public final class FlowTable {
     public final DiversityGroups groups = new DiversityGroups();
+    public final StoredWeights weights = new StoredWeights();
 
     private final Long2ObjectMap<Flow> flowsByKey = new Long2ObjectOpenHashMap<>();
     private final Map<String, Flow> flowsById = new HashMap<>();
     private final ListMultimap<String, Flow> receiversByRequestId = ArrayListMultimap.create();
     private final MatchIndex<Flow> flowsByMatch = new MatchIndex<>();
     private final Int2ObjectMap<Set<Flow>> directionsBySource = new Int2ObjectOpenHashMap<>();
-    private final Int2IntOpenHashMap directionCountsByEndpoint = new Int2IntOpenHashMap();
     private final Multiset<String> supersededIds = HashMultiset.create();
     private final MatchIndex<Flow> pendingDeletesByMatch = new MatchIndex<>();
     private final int[] stateCounts = new int[FlowState.values().length];
@@ -111,11 +109,6 @@ public final class FlowTable {
         return Collections.unmodifiableSet(getDirections(domain));
     }
 
-    /** Counts those of {@link #getIngressFlows} that start at {@code source}. */
-    public int countIngressFlows(EndpointEntry source) {
-        return directionCountsByEndpoint.get(source.getNumber());
-    }
-
     /** Returns whether a switch may still forward an earlier flow with the ID of {@code flow}. */
     public boolean hasPredecessor(Flow flow) {
         return !supersededIds.isEmpty()
@@ -139,6 +132,7 @@ public final class FlowTable {
 
     void addFlow(Flow flow) {
         stateCounts[flow.state.getNumber()]++;
+        weights.addFlow(flow);
         if (flow.isVisible()) {
             addId(flow);
         } else if (flow.isSuperseded) {
@@ -148,7 +142,6 @@ public final class FlowTable {
             flowsByKey.put(direction.key, direction);
             if (flow.state != FlowState.DELETED) {
                 getDirections(direction.source.getDomain()).add(direction);
-                directionCountsByEndpoint.addTo(direction.source.getNumber(), 1);
             }
             // A flow the other way on the same port would overlap the replies, so that match is taken too.
             if (!flow.isDeleteRequested) {
@@ -182,11 +175,10 @@ public final class FlowTable {
 
     /** Leaves only what a tombstone needs. */
     void removeDirections(Flow flow) {
+        weights.removeFlow(flow);
         for (Flow direction : flow.getDirections()) {
             pendingDeletesByMatch.removeOwner(listSelectors(direction), flow);
-            if (getDirections(direction.source.getDomain()).remove(direction)) {
-                directionCountsByEndpoint.addTo(direction.source.getNumber(), -1);
-            }
+            getDirections(direction.source.getDomain()).remove(direction);
         }
         if (flow.reverse != null) {
             flowsByKey.remove(flow.reverse.key);

@@ -83,7 +83,9 @@ public final class RequestEditor {
 
     /** {@code spec} must have the flow's match. */
     public void setRequest(Flow flow, FlowSpec spec, long revision) {
+        flows.weights.removeFlow(flow);
         flow.setSpec(spec);
+        flows.weights.addFlow(flow);
         flow.revision = revision;
         FlowRules.copyRequestToReverse(flow);
         if (flows.groups.updateMembership(flow)) {

@@ -49,6 +49,9 @@ final class FlowTask implements Flow.Attachment {
     /** The duration of the update that led to the latest commit; 0 for a planned commit. */
     long lastCommitDelayNs;
 
+    /** So no earlier leader can have sent the flow to its source. */
+    boolean isCreatedByThisLeader;
+
     /** A request has cancelled an update since the flow was last compliant. */
     boolean hasLostUpdateToRequest;
 

@@ -117,6 +117,7 @@ final class Reconciler {
             context.window.releaseSlot(task);
             if (flow.getState() != FlowState.DELETED) {
                 flow.getDirections().forEach(committer::sendRemoval);
+                confirmUnsentRemovals(flow, task);
                 waits.add(new Wait(flow, task.generation, flow.getEpoch(), nowNs), nowNs);
                 // It may have been superseded while it waited only for its own predecessor.
                 retirer.completeDelete(flow);
@@ -168,6 +169,25 @@ final class Reconciler {
             return PinnedPaths.listLostPaths(flow).isEmpty() ? Need.NONE : Need.UPDATE;
         }
         return Need.UPDATE;
+    }
+
+    /**
+     * A replaced flow that no source was ever sent needs no confirmation. Otherwise one absent source would keep a flow for
+     * each change of a match, until they fill the limit of all domains.
+     */
+    private void confirmUnsentRemovals(Flow flow, FlowTask task) {
+        if (flow.isVisible() || !task.isCreatedByThisLeader) {
+            return;
+        }
+        for (Flow direction : flow.getDirections()) {
+            if (direction.getEpoch() == 0
+                    && direction.getPathsRevision() == 0
+                    && !direction.isRemoved()
+                    && !FlowTask.of(direction).isIngressUnread
+                    && !StateRecovery.isUnsurveyed(direction)) {
+                context.paths.confirmRemoval(direction);
+            }
+        }
     }
 
     private void queueFlow(Flow flow, FlowTask task, long nowNs) {

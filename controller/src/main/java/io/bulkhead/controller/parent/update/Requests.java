@@ -84,6 +84,7 @@ public final class Requests {
             supersedeFlow(predecessor);
         }
         Flow flow = context.requests.addFlow(spec);
+        FlowTask.of(flow).isCreatedByThisLeader = true;
         modifyFlow(flow, spec, revision);
         flow.getDirections().forEach(context.creationListener);
         return flow;

@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.MemberLimits;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.StoredWeights;
 import io.bulkhead.controller.parent.state.Timing;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,7 +20,21 @@ final class SourceFlowLimits {
     /** Each refresh scans the child's flows, and happens only above the limit. */
     private static final long REFRESH_INTERVAL_NS = 1_000 * Timing.MS;
 
-    private record Admission(Set<Flow> directions, long createdNs) {}
+    private static final class Admission {
+        final Set<Flow> directions = new HashSet<>();
+        final long createdNs;
+        final boolean isRegion;
+        long weight;
+
+        Admission(boolean isRegion, long createdNs) {
+            this.isRegion = isRegion;
+            this.createdNs = createdNs;
+        }
+
+        void addDirection(Flow direction) {
+            weight += directions.add(direction) ? StoredWeights.computeWeight(direction, isRegion) : 0;
+        }
+    }
 
     private final EngineContext context;
     private final Map<String, Admission> admissionsById = new HashMap<>();
@@ -34,15 +49,17 @@ final class SourceFlowLimits {
         if (flow.getPathsRevision() != 0) {
             return null;
         }
+        StoredWeights weights = context.parent.flows().weights;
         for (Flow direction : flow.getDirections()) {
             Child child = context.children.getSource(direction);
             MemberLimits.Limit limit = child.memberLimits.findLimit(direction.source);
             if (limit != null
-                    && child.ingressFlows.size() > limit.maxFlowCount()
-                    && child.memberLimits.countFlows(limit) > limit.maxFlowCount()
+                    && weights.getChildWeight(child.number, false) > limit.maxFlowCount()
+                    && child.memberLimits.computeWeight(limit) > limit.maxFlowCount()
                     && !tryAdmitDirection(
                             direction,
                             limit.id(),
+                            false,
                             limit.maxFlowCount(),
                             other -> hasPathOrUpdate(other) && limit.equals(child.memberLimits.findLimit(other.source)),
                             nowNs)) {
@@ -50,10 +67,11 @@ final class SourceFlowLimits {
             }
             // A region leaves the choice to the top group, which routes the flows that the region refuses.
             int maxFlowCount = flow.getInherited() == null ? child.getMaxFlowCount() : 0;
-            if (child.ingressFlows.size() > child.getMaxFlowCount()
+            if (weights.getChildWeight(child.number, child.isRegion) > child.getMaxFlowCount()
                     && !tryAdmitDirection(
                             direction,
                             child.id,
+                            child.isRegion,
                             maxFlowCount,
                             other -> other.getEpoch() > 0 || hasPathOrUpdate(other),
                             nowNs)) {
@@ -64,19 +82,19 @@ final class SourceFlowLimits {
     }
 
     private boolean tryAdmitDirection(
-            Flow direction, String id, int maxFlowCount, Predicate<Flow> mayBeAtSource, long nowNs) {
+            Flow direction, String id, boolean isRegion, int maxFlowCount, Predicate<Flow> mayBeAtSource, long nowNs) {
         Admission admission = admissionsById.get(id);
-        if (admission == null || nowNs - admission.createdNs() > REFRESH_INTERVAL_NS) {
-            admission = new Admission(new HashSet<>(), nowNs);
+        if (admission == null || nowNs - admission.createdNs > REFRESH_INTERVAL_NS) {
+            admission = new Admission(isRegion, nowNs);
             context.children.getSource(direction).ingressFlows.stream()
                     .filter(mayBeAtSource)
-                    .forEach(admission.directions()::add);
+                    .forEach(admission::addDirection);
             admissionsById.put(id, admission);
         }
-        if (admission.directions().size() < maxFlowCount) {
-            admission.directions().add(direction);
+        if (admission.weight + StoredWeights.computeWeight(direction, isRegion) <= maxFlowCount) {
+            admission.addDirection(direction);
         }
-        return admission.directions().contains(direction);
+        return admission.directions.contains(direction);
     }
 
     private static boolean hasPathOrUpdate(Flow direction) {

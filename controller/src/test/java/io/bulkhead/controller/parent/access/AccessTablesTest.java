@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.AlarmRecord;
@@ -11,7 +12,9 @@ import io.bulkhead.protocol.AuditItem;
 import io.bulkhead.protocol.AuditPage;
 import io.bulkhead.protocol.AuditRecord;
 import io.bulkhead.protocol.Caller;
+import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.FlowHistory;
+import io.bulkhead.protocol.FlowHistoryChanges;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
@@ -23,9 +26,11 @@ import io.bulkhead.replication.Write;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each table stays within its limit, and a new leader continues from what the previous one wrote. */
@@ -323,6 +328,46 @@ class AccessTablesTest {
         second.removeHistory(flow.build());
         second.writeQueuedChanges(false);
         assertThat(AccessTable.HISTORIES.getEntries(store)).isEmpty();
+    }
+
+    @Test
+    void smallHeapMergesTheHistoryQueueEarlier() {
+        FlowRecord flow = FlowRecord.newBuilder()
+                .setSpec(FlowSpec.newBuilder().setId("f1"))
+                .build();
+        FlowHistories histories = new FlowHistories(store, this::applyWrite);
+        histories.scaleLimit(FlowLimits.PARENT.computeMaxFlowCount(512 << 20));
+        for (int step = 0; step < 100; step++) {
+            IntStream.range(0, 1_000).forEach(unused -> histories.addChange(flow, 0));
+            histories.writeQueuedChanges(true);
+        }
+
+        assertThat(AccessTable.HISTORY_CHANGES.getEntries(store).values().stream()
+                        .mapToInt(bytes -> AccessTable.HISTORY_CHANGES
+                                .parseValue(FlowHistoryChanges.parser(), bytes)
+                                .getChangesCount())
+                        .sum())
+                .isBetween(70_000, 80_000);
+    }
+
+    /** The largest audit log asks to keep more replies than a batch may find stored. */
+    @Test
+    void fullReplyCacheOfASmallHeapEvictsWhateverItsMinimum() {
+        ReplyCache replies = new ReplyCache(store, this::applyWrite, 64 << 20, () -> timeNs);
+        replies.scaleLimit(FlowLimits.PARENT.computeMaxFlowCount(512 << 20));
+        LeaderMessage reply = LeaderMessage.newBuilder()
+                .setOutcome(Outcome.newBuilder().setDetail(LONG_TEXT))
+                .build();
+        GatewayMessage.Builder batch = GatewayMessage.newBuilder();
+        batch.getSubmitBuilder().addAllChanges(Collections.nCopies(2, FlowChange.getDefaultInstance()));
+        for (long key = 1; replies.hasCapacityFor(batch.build()); key++) {
+            replies.addReply(createCaller(key), reply);
+        }
+        assertThat(countBytes(AccessTable.REPLIES)).isLessThan(ReplyCache.MAX_BATCH_BYTES / 3);
+
+        timeNs += 2 * ReplyCache.RETENTION_MS * 1_000_000;
+        replies.evictExpiredReplies();
+        assertThat(replies.hasCapacityFor(batch.build())).isTrue();
     }
 
     private ReplyCache createReplyCache() {

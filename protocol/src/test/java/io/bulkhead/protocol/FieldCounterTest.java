@@ -1,4 +1,4 @@
-package io.bulkhead.transport;
+package io.bulkhead.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

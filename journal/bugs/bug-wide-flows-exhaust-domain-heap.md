@@ -1,0 +1,16 @@
+# Flows between LANs exhausted a domain's heap at a fifth of its limit
+
+**Found by** a model-made tester: 15,000 accepted flows between LANs of 8 prefixes, in a domain whose limit was 64,170.
+
+**Symptom.** After about 12,000, the leader exited with `OutOfMemoryError`, and so did each later one. No delete could reach the domain.
+
+**Cause.** Admission counted flows. Such a flow has a classifier for each pair of prefixes, 64 or 128, and by their fields each took about 400 bytes, and as much again while a new leader read the switch.
+
+**Fix.** `FlowWeights` gives each flow a weight from its classifiers and its lists of names. The API's admission, the limit of a source that reports its heap later, the import's check and the gateway's window all use it.
+It replaces the separate count of `exclude_domains`, which no domain's limit included. The import's check now also counts the receivers that a row adds to a stored stream.
+
+A weight alone would have left a stuck domain stuck, since its log has the flows. So a classifier compiles its entry on demand, and a comparison with the switch keeps no copy of each entry as a key. The limit of a table read follows the heap.
+
+**Cost.** A default domain takes about 8,100 such flows. A modification that widens a flow can get 409. A few `exclude_domains` are now free.
+
+**Tests.** In `HeapLimitTest`: `classifiersCountAgainstTheLimitOfTheirDomain`, `namesOfEarlierChangesInABatchCountAgainstTheLimit`. `ScriptedGatewayTest.importCountsTheReceiversThatItAddsToAStoredStream`.
