@@ -63,6 +63,11 @@ final class InteriorCondition implements Condition {
         this.rows = rows;
     }
 
+    /** Returns the same statement about another ledger and state of this domain. */
+    InteriorCondition copyFor(InteriorPathFinder otherFinder, InteriorState otherState, CapacityLedger otherLedger) {
+        return new InteriorCondition(otherFinder, otherState, otherLedger, load, rank, rows);
+    }
+
     /** {@code keyedHash} keeps the parent from guessing the interior. */
     long computeId(HashFunction keyedHash) {
         Hasher hasher =

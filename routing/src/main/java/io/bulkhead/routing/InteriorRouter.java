@@ -161,6 +161,11 @@ public final class InteriorRouter {
         return id;
     }
 
+    /** Returns a test, on this router, of a {@code condition} from {@link #answerRequest} of another router for the same graph. */
+    public Condition adoptCondition(Condition condition) {
+        return ((InteriorCondition) condition).copyFor(finder, state, ledger);
+    }
+
     /** From now on, {@code sink} gets the conditions that requests need. They must not be tested during a search. */
     public void setConditionSink(Condition.Sink sink) {
         conditions = sink;

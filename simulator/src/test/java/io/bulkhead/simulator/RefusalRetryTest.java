@@ -104,13 +104,13 @@ class RefusalRetryTest {
     }
 
     @Test
-    void flowsThatAPlanHasRefusedAreNegotiatedOnceAfterItsActivation() {
+    void flowsThatAPlanHasRefusedAreNegotiatedOnlyOnceCapacityIsFreed() {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST.withSettings(Settings.DEFAULTS.withPlans(20, 1)),
                 "100 a x e",
                 "200 a b e",
                 "200 s b t");
-        fixture.putFlow(fixture.createFlow("s", "t").setBandwidthKbps(9 * BANDWIDTH_KBPS), 300);
+        FlowSpec wide = fixture.putFlow(fixture.createFlow("s", "t").setBandwidthKbps(9 * BANDWIDTH_KBPS), 300);
         List<FlowSpec> flows = putFlows(fixture, 5, 5_000);
         List<Reserve> reserves = recordReserves(fixture, "b");
 
@@ -119,10 +119,11 @@ class RefusalRetryTest {
 
         assertThat(fixture.getParentMetric("bulkhead_plan_activations_total")).isOne();
         assertThat(flows).filteredOn(fixture::isForwarding).hasSize(1);
-        assertThat(reserves)
-                .extracting(Reserve::getFlowKey)
-                .doesNotHaveDuplicates()
-                .hasSize(flows.size() - 1);
+        assertThat(reserves).isEmpty();
+
+        fixture.deleteFlow(wide, 1_000);
+
+        assertThat(flows).allMatch(fixture::isForwarding);
     }
 
     @Test

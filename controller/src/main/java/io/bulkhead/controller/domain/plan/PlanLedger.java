@@ -7,6 +7,7 @@ import io.bulkhead.protocol.CostCorrection;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.allocation.ReserveRow;
 import io.bulkhead.routing.CapacityLedger;
+import io.bulkhead.routing.Condition;
 import io.bulkhead.routing.Credits;
 import io.bulkhead.routing.InteriorRouter;
 import io.bulkhead.routing.Leg;
@@ -36,6 +37,26 @@ final class PlanLedger {
         }
     }
 
+    /** Once its plan has ended, it is tested on the real ledger, since the parent goes on watching the plan's refusals. */
+    private static final class PlanCondition implements Condition {
+        private @Nullable PlanLedger ledger;
+        private Condition condition;
+
+        PlanCondition(PlanLedger ledger, Condition condition) {
+            this.ledger = ledger;
+            this.condition = condition;
+        }
+
+        @Override
+        public boolean isTrue() {
+            if (ledger != null && ledger.isClosed) {
+                condition = ledger.context.interior.router.adoptCondition(condition);
+                ledger = null;
+            }
+            return condition.isTrue();
+        }
+    }
+
     /** The holds that have a slot. */
     final RankedHolds<PlanHold> entries;
 
@@ -50,15 +71,21 @@ final class PlanLedger {
     private @Nullable InteriorRouter faultlessRouter;
 
     private boolean isRouterCurrent;
+    private boolean isClosed;
 
     PlanLedger(DomainContext context, InteriorSelection selection, long planId) {
         this.context = context;
         this.selection = selection;
         this.planId = planId;
         router = new InteriorRouter(context.interior.graph);
-        router.setConditionSink((id, condition) -> context.conditions.addCondition(saltConditionId(id), condition));
+        router.setConditionSink((id, condition) ->
+                context.conditions.addCondition(saltConditionId(id), new PlanCondition(this, condition)));
         entries = new RankedHolds<>(2 * context.interior.graph.getLinkCount());
         candidates = new RankedHolds<>(2 * context.interior.graph.getLinkCount());
+    }
+
+    void close() {
+        isClosed = true;
     }
 
     void onNetworkChanged() {

@@ -75,6 +75,12 @@ final class PlanPart {
         return ledger;
     }
 
+    void close() {
+        if (ledger != null) {
+            ledger.close();
+        }
+    }
+
     List<PlanHold> listHolds() {
         return ledger == null ? List.of() : ImmutableList.copyOf(Iterables.concat(ledger.entries, ledger.candidates));
     }

@@ -204,6 +204,7 @@ public final class PlanTable {
         plans.remove(plan.id);
         grownPlans.remove(plan);
         activator.endActivation(plan);
+        plan.close();
         for (PlanHold hold : plan.listHolds()) {
             holds.remove(hold.key);
             hold.installedLegs.forEach(context.legs::release);

@@ -52,6 +52,9 @@ public final class RefusalWatch<T extends Demand> {
         public static final Relief NONE = new Relief(CapacityDeficit.NONE, false, false);
     }
 
+    /** A refusal that holds in any ledger in which its cut does, and in the network of {@code seenVersion}. */
+    public record Proof(Step.Refused refused, long seenVersion) {}
+
     private static final long MIN_SCAN_INTERVAL_NS = 50 * Timing.MS;
 
     /** Keeps the scans at a few percent of the controller's time. */
@@ -152,6 +155,14 @@ public final class RefusalWatch<T extends Demand> {
 
     public long getRecheckCount() {
         return recheckCount;
+    }
+
+    /** Returns null unless {@code demand} is refused, and is not being searched again. */
+    public @Nullable Proof findProof(T demand) {
+        Entry<?> entry = demand.refusal;
+        return entry == null || demand.state != State.REFUSED
+                ? null
+                : new Proof(new Step.Refused(entry.refusal, entry.shortage, false), entry.seenVersion);
     }
 
     /** Lets a new negotiation of {@code demand} use what the refusals have learned. */

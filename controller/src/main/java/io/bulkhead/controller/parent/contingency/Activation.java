@@ -307,7 +307,7 @@ final class Activation {
                 commits.resendHops(route);
             }
             if (!entry.hasNewPaths && admission.refusedSlots.get(entry.slot) && !unpublishedRefusals.get(entry.slot)) {
-                commits.scheduleRetry(entry.flow);
+                commits.adoptRefusal(entry.flow, plan.demands.findProof(entry));
             }
         });
         plan.brokenRoutes.keySet().forEach(commits::resendHops);

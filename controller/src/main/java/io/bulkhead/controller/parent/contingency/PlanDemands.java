@@ -91,6 +91,10 @@ final class PlanDemands
 
         boolean admitsFaultyLinks;
         boolean avoidsFaultyLinks;
+
+        /** It avoids a domain or link that the update engine would use as a last resort. */
+        boolean isRestricted;
+
         long seenVersion;
         RelatedPaths relatedPaths = RelatedPaths.NONE;
         private final long planId;
@@ -308,6 +312,15 @@ final class PlanDemands
         plan.overlay.sendCommands();
     }
 
+    /** Returns the proof of the entry's refusal, if it covers all paths that the update engine could give the flow now. */
+    RefusalWatch.@Nullable Proof findProof(Entry entry) {
+        EntryDemand demand = entry.demand;
+        boolean isSameProblem = entry.flow.getRevision() == entry.revision
+                && entry.sides.stream()
+                        .allMatch(side -> side.direction.getPaths().equals(entry.getKeptPaths(side)));
+        return demand == null || demand.isRestricted || !isSameProblem ? null : refusals.findProof(demand);
+    }
+
     /** Returns, by directed boundary link, the holds of {@code rank} and of the more urgent ranks. */
     long[] sumHeldKbps(int rank) {
         long[] availableKbps = allocator.copyAvailableKbps(rank);
@@ -354,9 +367,9 @@ final class PlanDemands
     }
 
     private Negotiation createNegotiation(EntryDemand demand, long nowNs) {
-        BitSet avoidedDomains = (BitSet) parent.network()
-                .addDrainedDomains(parent.trust().getExcludedDomains())
-                .clone();
+        BitSet excludedDomains =
+                parent.network().addDrainedDomains(parent.trust().getExcludedDomains());
+        BitSet avoidedDomains = (BitSet) excludedDomains.clone();
         if (!plan.overlay.isWhatIf) {
             avoidedDomains.or(parent.trust().getLastResorts());
         }
@@ -372,6 +385,8 @@ final class PlanDemands
         if (demand.avoidsFaultyLinks) {
             avoidedLinks.or(faults.getFaultyLinks());
         }
+        demand.isRestricted =
+                demand.staysInterior || demand.avoidsFaultyLinks || !avoidedDomains.equals(excludedDomains);
         Path survivor = demand.entry.sides.get(0).findSurvivor();
         demand.relatedPaths = plan.getRelatedPaths(demand.entry);
         demand.seenVersion = parent.changes().getVersion();

@@ -45,6 +45,9 @@ final class PlanSet implements RouteTable.Listener {
     /** If most domains acknowledge later than this, their machines are saturated. Dormant hops alone wait 120 ms for their batch. */
     private static final long MAX_LAG_NS = 250 * Timing.MS;
 
+    /** The flows that an activation leaves, and the retries after them, may need the controller for this much longer. */
+    private static final int REPAIR_DEADLINE_COUNT = 3;
+
     final RiskRanking ranking;
     private final ParentContext parent;
     private final UpdateEngine engine;
@@ -155,7 +158,8 @@ final class PlanSet implements RouteTable.Listener {
     void advancePlans(long nowNs) {
         boolean isBulk = backlogEndNs > nowNs + STEP_INTERVAL_NS;
         boolean isBusy = isBulk
-                || engine.failures.hasRecentFailure(nowNs)
+                || engine.failures.hasRecentFailure(
+                        nowNs - REPAIR_DEADLINE_COUNT * parent.getSettings().deadlineNs())
                 || engine.getUpdateCount() > parent.getSettings().busyUpdateCount()
                 || parent.deadlines().getMedianLagNs() > MAX_LAG_NS;
         if (nowNs >= nextStepNs) {

@@ -93,6 +93,18 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
 
     /** The flow must have no update. */
     void submitFlow(Flow flow, long nowNs) {
+        RefusalWatch.Proof proof = context.schedule.plannedRefusals.takeProof(flow);
+        if (proof != null) {
+            endDemand(flow);
+            refuseDemand(
+                    new FlowDemand(flow, computeRank(flow)),
+                    proof.refused(),
+                    proof.seenVersion(),
+                    false,
+                    Relief.NONE,
+                    nowNs);
+            return;
+        }
         FlowDemand demand = getOrCreateDemand(flow, nowNs);
         if (!demand.isQueued()) {
             demand.queuedNs = nowNs;
@@ -184,6 +196,7 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
     }
 
     void scanRefusals(long nowNs) {
+        context.schedule.plannedRefusals.expireProofs(nowNs);
         watch.scanRefusals(Integer.MAX_VALUE, nowNs);
         if (nowNs >= nextUnsubscribeNs) {
             nextUnsubscribeNs = nowNs + UNSUBSCRIBE_INTERVAL_NS;

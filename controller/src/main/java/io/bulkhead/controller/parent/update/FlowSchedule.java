@@ -17,6 +17,8 @@ import java.util.function.Consumer;
 final class FlowSchedule {
     private record Postponement(Flow flow, long resumeNs) {}
 
+    final PlannedRefusals plannedRefusals = new PlannedRefusals();
+
     private final FlowLog log;
     private final PriorityQueue<Postponement> postponements =
             new PriorityQueue<>(Comparator.comparingLong(Postponement::resumeNs));

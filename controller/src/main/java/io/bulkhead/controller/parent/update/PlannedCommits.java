@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.controller.parent.allocation.RefusalWatch;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathEditor;
@@ -67,11 +68,14 @@ public final class PlannedCommits {
         context.log.publishState(flow.owner, FlowState.REFUSED, refusal);
     }
 
-    /** Has a published refusal checked with the rank of a retry, after the flows that the plan has paths for. */
-    public void scheduleRetry(Flow flow) {
+    /** Has a published refusal watched like any other. Without a {@code proof}, it is checked with the rank of a retry. */
+    public void adoptRefusal(Flow flow, RefusalWatch.@Nullable Proof proof) {
         if (flow.getState() == FlowState.REFUSED && flow.getCause() == ChangeCause.PATH_FAILURE) {
             context.log.setCause(flow, ChangeCause.RETRY);
             context.schedule.scheduleFlow(flow);
+            if (proof != null) {
+                context.schedule.plannedRefusals.addProof(flow, proof, context.parent.getTimeNs());
+            }
         }
     }
 
