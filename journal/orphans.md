@@ -62,8 +62,8 @@ The second row at first removed the other flow, which was a guess again: it can 
 
 ## What remains
 
-- A deleted flow returns with an old log, since no switch has a trace of a delete. The alarm says so.
-- A frozen route keeps the capacity of flows that have left it, so a dead switch costs capacity until it is removed. Only a survey could tell that capacity from a lost flow's.
+- A deleted flow returns with an old log if its source has lost [the record of the delete](withheld-flows.md) too.
+- A frozen route keeps the capacity of logged paths that no survey has confirmed, so a dead switch costs capacity until it is removed. [Confirmed paths](bugs/bug-frozen-route-reserves-twice.md) take theirs along.
 - With old disks in the domain too, a lost change of a local flow's latency bound leaves no trace in its entry, and is undone.
 - A label collision is tested only with a forged survey. One that a failure hits within the move can take the orphan's path.
 - A pinned flow cannot regain a path that was lost before its domain lost its disks: no store has the links, and no switch the entries.

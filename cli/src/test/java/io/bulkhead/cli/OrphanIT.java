@@ -58,8 +58,17 @@ final class OrphanIT {
             Path clientFile = servers.deployment.getClientFile();
             try (EmulatedNetwork switches = servers.startSwitches(NetworkFile.read(network));
                     BulkheadClient client = new BulkheadClient(ClientConfig.readFile(clientFile), TIMEOUT)) {
-                installFlow(client, MODIFIED.toBuilder().setBandwidthKbps(500).build());
+                installFlow(
+                        client,
+                        MODIFIED.toBuilder()
+                                .setBandwidthKbps(500)
+                                .setPinned(true)
+                                .build());
+                installFlow(client, KEPT.toBuilder().setId("former-name").build());
+                installFlow(client, createFlow("deleted", 5_004));
                 Path backup = backUpParent(servers, root.resolve("backup"));
+                runCommand("flow", "delete", "former-name", "--client", clientFile);
+                runCommand("flow", "delete", "deleted", "--client", clientFile);
                 for (FlowSpec flow : List.of(MODIFIED, KEPT, DISCARDED)) {
                     installFlow(client, flow);
                 }
@@ -89,7 +98,8 @@ final class OrphanIT {
     private static void discardOneOrphan(BulkheadClient client, Path clientFile) throws IOException {
         List<Orphan> orphans = client.listOrphans().orphans();
         assertThat(orphans).map(Orphan::spec).containsExactly(MODIFIED, KEPT, DISCARDED);
-        assertThat(orphans).map(Orphan::storedFlowId).containsExactly("modified", null, null);
+        assertThat(orphans).map(Orphan::storedFlowId).containsExactly("modified", "former-name", null);
+        assertThat(client.getFlow("deleted", Duration.ZERO).reason()).isEqualTo(RefusalReason.WITHHELD);
         assertThat(client.getFlow("modified", Duration.ZERO).reason()).isEqualTo(RefusalReason.ORPHAN);
         assertThat(runCommand("alarm", "list", "--client", clientFile)).contains("unknown_flows", "state_recovery");
         assertThatThrownBy(() -> client.sendJson("POST", "/v1/orphans:discard", Map.of("ids", List.of())))
@@ -118,6 +128,9 @@ final class OrphanIT {
         for (FlowSpec flow : List.of(MODIFIED, KEPT)) {
             assertThat(client.getFlow(flow.getId(), Duration.ZERO).spec()).isEqualTo(flow);
         }
+        waitUntil(
+                "the withheld flow has an alarm",
+                () -> runCommand("alarm", "list", "--client", clientFile).contains("flow_down"));
         waitUntil(
                 "the recovery has ended",
                 () -> !runCommand("alarm", "list", "--client", clientFile).contains("state_recovery"));

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param match its packets as text, in place of {@code destinationIp} and {@code protocol}; null for one port between two hosts
  * @param storedFlowId the flow that has its match and an earlier request, if there is one
  * @param spec its request by its domain's word, unless that has lost it too
+ * @param revision that of {@code spec}, or 0
  */
 public record Orphan(
         String id,
@@ -29,4 +30,5 @@ public record Orphan(
         int bandwidthKbps,
         int pathCount,
         @Nullable String storedFlowId,
-        @Nullable FlowSpec spec) {}
+        @Nullable FlowSpec spec,
+        long revision) {}

@@ -941,7 +941,7 @@ components:
       nullable: true
       description: >-
         Null unless the flow is refused; otherwise `no_path`, `latency_bound`, `no_capacity`, `no_diverse_path`,
-        `domain_unavailable`, `search_limit`, `pinned`, `preempted` or `orphan`.
+        `domain_unavailable`, `search_limit`, `pinned`, `preempted`, `orphan`, `withheld` or `invalid_request`.
 
     FlowHealth:
       type: string
@@ -1494,6 +1494,7 @@ components:
           allOf: [{$ref: "#/components/schemas/FlowSpec"}]
           nullable: true
           description: The lost request, by the word of a domain that still has it.
+        revision: {type: integer, format: int64, description: "That of `spec`, or 0. A stream's receivers can have different ones."}
 
     DiscardRequest:
       type: object

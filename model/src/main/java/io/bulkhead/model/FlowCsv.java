@@ -50,11 +50,9 @@ final class FlowCsv {
         return new FlowCsv(sheet).readRows(findHeader(reader), reader, hasFinalLineEnd);
     }
 
-    static void writeFlows(Writer writer, Iterable<FlowSpec> specs) throws IOException {
+    static void writeFlows(Writer writer, Iterable<FlowSpec> specs, List<FlowField> columns) throws IOException {
         CSVPrinter printer = new CSVPrinter(
                 writer, CSVFormat.RFC4180.builder().setRecordSeparator('\n').get());
-        List<FlowField> columns =
-                FlowField.ALL.stream().filter(field -> field.needsColumn(specs)).toList();
         printer.printRecord(columns.stream().map(FlowField::getName));
         for (FlowSpec spec : specs) {
             printer.printRecord(columns.stream()

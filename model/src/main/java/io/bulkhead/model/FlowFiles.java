@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
 
@@ -145,10 +146,33 @@ public final class FlowFiles {
      * new file the same owner and group, overwrites it once the new content is complete.
      */
     public static void writeFlows(Path file, Iterable<FlowSpec> specs) throws IOException {
+        writeFile(file, writer -> writeFlows(writer, Format.forFile(file), specs));
+    }
+
+    /**
+     * As {@link #writeFlows(Path, Iterable)}, but states every field except the description, so that an import keeps no rule of a
+     * stored flow.
+     */
+    public static void writeAllRules(Path file, Iterable<FlowSpec> specs) throws IOException {
+        List<FlowField> rules = FlowField.ALL.stream()
+                .filter(field -> field.descriptor().getNumber() != FlowSpec.DESCRIPTION_FIELD_NUMBER)
+                .toList();
+        writeFile(file, writer -> {
+            if (Format.forFile(file) == Format.CSV) {
+                FlowCsv.writeFlows(writer, specs, rules);
+                return;
+            }
+            for (FlowSpec spec : specs) {
+                writer.write(FlowSpecJson.addNulls(MAPPER.valueToTree(spec), rules) + "\n");
+            }
+        });
+    }
+
+    private static void writeFile(Path file, IOConsumer<Writer> encoder) throws IOException {
         // True for a cycle of symbolic links, which then fails to open.
         boolean exists = !Files.notExists(file);
         if (exists && !Files.isRegularFile(file)) {
-            encodeFlows(Files.newOutputStream(file), file, specs);
+            encodeFlows(Files.newOutputStream(file), file, encoder);
             return;
         }
         if (exists && !Files.isWritable(file)) {
@@ -161,7 +185,7 @@ public final class FlowFiles {
         Path temporary = Files.createFile(target.resolveSibling(target.getFileName() + "." + UUID.randomUUID()));
         try {
             boolean canRename = !exists || copyAttributes(target, temporary);
-            encodeFlows(Files.newOutputStream(temporary), file, specs);
+            encodeFlows(Files.newOutputStream(temporary), file, encoder);
             if (canRename) {
                 try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
                     channel.force(true);
@@ -191,18 +215,23 @@ public final class FlowFiles {
         }
     }
 
-    /** Writes in the format that the name of {@code file} selects, and closes {@code stored}. */
-    private static void encodeFlows(OutputStream stored, Path file, Iterable<FlowSpec> specs) throws IOException {
+    /** Compresses if the name of {@code file} says so, and closes {@code stored}. */
+    private static void encodeFlows(OutputStream stored, Path file, IOConsumer<Writer> encoder) throws IOException {
         try (stored;
                 OutputStream output = isCompressed(file) ? new GZIPOutputStream(stored) : stored;
                 Writer writer = new BufferedWriter(new OutputStreamWriter(output, UTF_8))) {
-            writeFlows(writer, Format.forFile(file), specs);
+            encoder.accept(writer);
         }
     }
 
     public static void writeFlows(Writer writer, Format format, Iterable<FlowSpec> specs) throws IOException {
         if (format == Format.CSV) {
-            FlowCsv.writeFlows(writer, specs);
+            FlowCsv.writeFlows(
+                    writer,
+                    specs,
+                    FlowField.ALL.stream()
+                            .filter(field -> field.needsColumn(specs))
+                            .toList());
             return;
         }
         for (FlowSpec spec : specs) {

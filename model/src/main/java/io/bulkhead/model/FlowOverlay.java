@@ -6,8 +6,10 @@ import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.model.match.Selector;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -61,17 +63,38 @@ public final class FlowOverlay {
 
     /** Returns the error of a put of {@code spec} if another flow has some of its packets. */
     public @Nullable InvalidFieldException findMatchConflict(FlowSpec spec) {
-        Predicate<FlowSpec> isOther = flow -> !flow.getId().equals(spec.getId());
+        return findMatchConflict(spec, Set.of());
+    }
+
+    public @Nullable InvalidFieldException findMatchConflict(FlowSpec spec, Set<String> ignoredIds) {
         for (Selector selector : listSelectors(spec)) {
-            FlowSpec other = changesByMatch.findOwner(selector, isOther);
-            if (other == null) {
-                other = base.findOverlap(selector, isOther.and(stored -> !hasChange(stored.getId())));
-            }
+            FlowSpec other = findOverlap(selector, spec, ignoredIds);
             if (other != null) {
                 return MatchConflicts.createError(spec, selector, other, "");
             }
         }
         return null;
+    }
+
+    /** Returns the IDs of all other flows that have some of the packets of {@code spec}. */
+    public Set<String> listOverlappingIds(FlowSpec spec) {
+        Set<String> ids = new LinkedHashSet<>();
+        for (Selector selector : listSelectors(spec)) {
+            for (FlowSpec other = findOverlap(selector, spec, ids);
+                    other != null;
+                    other = findOverlap(selector, spec, ids)) {
+                ids.add(other.getId());
+            }
+        }
+        return ids;
+    }
+
+    private @Nullable FlowSpec findOverlap(Selector selector, FlowSpec spec, Set<String> ignoredIds) {
+        Predicate<FlowSpec> isOther = flow -> !flow.getId().equals(spec.getId()) && !ignoredIds.contains(flow.getId());
+        FlowSpec changed = changesByMatch.findOwner(selector, isOther);
+        return changed != null
+                ? changed
+                : base.findOverlap(selector, isOther.and(stored -> !hasChange(stored.getId())));
     }
 
     /** Returns the error of a put of {@code spec} if it would add a member to a full diversity group. */

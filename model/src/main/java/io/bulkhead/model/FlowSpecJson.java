@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.Module;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,18 @@ public final class FlowSpecJson {
                         : !node.path(ETHERNET).isNull()
                                 && !node.path(ETHERNET).has(field.member().getName()))
                 .toList();
+    }
+
+    /** Gives {@code flow} a null for each of {@code fields} that it omits, and returns it. */
+    static ObjectNode addNulls(ObjectNode flow, List<FlowField> fields) {
+        for (FlowField field : listOmittedFields(flow)) {
+            if (field.member() != null && flow.get(ETHERNET) instanceof ObjectNode header) {
+                header.putNull(field.member().getName());
+            } else if (fields.contains(field)) {
+                flow.putNull(field.descriptor().getName());
+            }
+        }
+        return flow;
     }
 
     /** Writes {@code spec} as an object. An optional flag, string or constant with its default value is omitted. */

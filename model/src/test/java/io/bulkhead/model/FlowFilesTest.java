@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.bulkhead.model.FlowFiles.Format;
+import io.bulkhead.model.match.Prefixes;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,6 +47,37 @@ class FlowFilesTest {
             .addAllDiversity(List.of(Diversity.NODE, Diversity.SRLG))
             .addAllExcludeDomains(List.of("carrier-3", "carrier-5"))
             .build();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lost.csv", "lost.jsonl"})
+    void importOfAllRulesKeepsOnlyTheStoredDescription(String name, @TempDir Path directory) throws IOException {
+        EthernetHeader header = EthernetHeader.newBuilder()
+                .setDestinationMac(0x010c_cd01_0001L)
+                .setEtherType(0x88b8)
+                .build();
+        FlowSpec stream =
+                SPEC.toBuilder().setId("f2").clearPort().setEthernet(header).build();
+        FlowSpec storedFlow = SPEC.toBuilder()
+                .setDescription("kept")
+                .setPinned(true)
+                .setDiversityGroup("pair")
+                .setBidirectional(true)
+                .setSourcePrefix(Prefixes.parsePrefix("10.1.1.0/25"))
+                .build();
+        FlowSpec storedStream = stream.toBuilder()
+                .setProtection(Protection.ONE_PLUS_ONE)
+                .setEthernet(header.toBuilder().setVlanId(10).setPcp(4))
+                .build();
+        Path file = directory.resolve(name);
+
+        FlowFiles.writeAllRules(file, List.of(SPEC, stream));
+
+        FlowSheet sheet = FlowFiles.readSheet(file, Map.of("f1", storedFlow, "f2", storedStream));
+        assertThat(sheet.getErrors()).isEmpty();
+        assertThat(sheet.getRows())
+                .map(FlowSheet.Row::spec)
+                .containsExactly(SPEC.toBuilder().setDescription("kept").build(), stream);
+    }
 
     static Stream<String> listSavedForms() {
         String clean = HEADER + ROW;

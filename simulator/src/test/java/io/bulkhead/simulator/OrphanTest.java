@@ -247,7 +247,7 @@ class OrphanTest {
 
     @ParameterizedTest
     @MethodSource("streamLosses")
-    void orphanTakesItsStandbyAndEndsWithItsLastPath(boolean hasRegions, Loss loss) {
+    void orphanTakesItsStandbyAndOutlastsItsPathsOnlyWithARequest(boolean hasRegions, Loss loss) {
         start(hasRegions, "200 a b c", "900 a d", "900 d c");
         saveBackups();
         FlowSpec flow = chain.putFlow(
@@ -265,6 +265,14 @@ class OrphanTest {
 
         chain.cutLink("d-c");
         chain.runForMs(8_000);
+        // An intact child still has the request, which the export must not lose.
+        if (loss == Loss.TOP_GROUP || loss == Loss.TOP_GROUP_AND_LATER_REGIONS) {
+            assertThat(listOrphans())
+                    .singleElement()
+                    .matches(orphan -> orphan.getVersionsCount() == 0 && orphan.hasSpec());
+            new OrphanClient(chain).discardAllOrphans();
+            chain.runForMs(8_000);
+        }
         assertRecovered();
     }
 

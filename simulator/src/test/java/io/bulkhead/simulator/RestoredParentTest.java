@@ -169,7 +169,8 @@ class RestoredParentTest {
             }
         }
         restoreWithTraffic(cluster.getGroup(Network.PARENT_GROUP), flows);
-        runWithTraffic(hasLaterChanges ? List.of(deleted, later) : List.of(deleted));
+        runWithTraffic(List.of(hasLaterChanges ? later : deleted));
+        assertThat(fabric.walkTables(FlowKey.of(deleted), false) == null).isEqualTo(hasLaterChanges);
         new OrphanClient(scheduler, cluster).discardAllOrphans();
         runWithTraffic(flows);
 

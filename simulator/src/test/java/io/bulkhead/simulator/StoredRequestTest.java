@@ -56,6 +56,7 @@ class StoredRequestTest {
     private static final String TAGGED = "tagged";
 
     private final Scheduler scheduler = new Scheduler(1, null);
+    private final ScriptedLiar liar = new ScriptedLiar();
     private Fabric fabric;
     private Cluster cluster;
 
@@ -126,6 +127,11 @@ class StoredRequestTest {
         FlowSpec first = putFlow(createStream("first", RELAYS, SERVER));
         FlowSpec second = putFlow(createStream("second", BAY, OTHER_SERVER));
         cluster.getGroup(PARENT_GROUP).saveBackup();
+        // As after a delete by an earlier release. With a record of it, the flow would be withheld.
+        for (String id : List.of("a", "west")) {
+            liar.getScript(id).commandFilter =
+                    commands -> commands.toBuilder().clearDeletions().build();
+        }
         deleteFlow(keepsLater ? first : second);
         restartParent(endpoint -> {});
 
@@ -227,7 +233,7 @@ class StoredRequestTest {
         endpoints.add(createLan(TAGGED, destination.get(1), 4, 10));
         fabric = new Fabric(scheduler, new Network(hosts.domains(), hosts.switches(), hosts.links(), endpoints));
         Map<String, String> regionIds = hasRegions ? Map.of("a", "west", "e", "east") : Map.of();
-        cluster = new Cluster(scheduler, fabric, regionIds, new ScriptedLiar(), ParentMode.MODEL);
+        cluster = new Cluster(scheduler, fabric, regionIds, liar, ParentMode.MODEL);
         restartParent(edit);
         ParentInventory.Builder inventory = cluster.getParentInventories().get(PARENT_GROUP).toBuilder();
         inventory.getEndpointsBuilderList().forEach(edit);

@@ -59,7 +59,7 @@ final class FlowImportCommand extends ApiCommand {
     /** How the valid rows compare with the stored flows. */
     private record Difference(int newCount, int unchangedCount, List<String> replacedIds) {}
 
-    private record StoredFlow(FlowSpec spec, long revision) {}
+    private record StoredFlow(FlowSpec spec, long revision, boolean isRefused) {}
 
     /** {@code deleted} counts the flows that another client has deleted since. */
     private record States(long installed, long refused, long pending, long deleted) {}
@@ -128,7 +128,8 @@ final class FlowImportCommand extends ApiCommand {
         storedFlows.clear();
         client.forEachFlow(FlowQuery.ALL, flow -> {
             if (!flow.deleteRequested()) {
-                storedFlows.put(flow.id(), new StoredFlow(flow.spec(), flow.revision()));
+                storedFlows.put(
+                        flow.id(), new StoredFlow(flow.spec(), flow.revision(), flow.state() == FlowState.REFUSED));
             }
         });
     }
@@ -143,6 +144,7 @@ final class FlowImportCommand extends ApiCommand {
         Map<Integer, String> errorsByIndex = PutValidation.findErrors(
                 client,
                 storedFlows.values().stream().map(StoredFlow::spec).toList(),
+                Maps.filterValues(storedFlows, StoredFlow::isRefused).keySet(),
                 rows.stream().map(Row::spec).toList());
         errorsByIndex.forEach((index, error) -> addError(rows.get(index), error));
         return IntStream.range(0, rows.size())

@@ -10,7 +10,11 @@ import io.bulkhead.model.FlowSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,16 @@ public final class OrphanCommand {
     private static String describeUnread(List<String> domainIds) {
         return "Warning: the parent has not read every switch of " + String.join(", ", domainIds)
                 + ", which may have further orphans";
+    }
+
+    /** Each receiver of a stream is an orphan. One that was refused a modification has an earlier request than the others. */
+    static Collection<FlowSpec> selectLatestRequests(List<Orphan> orphansWithSpecs) {
+        Map<String, FlowSpec> latestById = new LinkedHashMap<>();
+        orphansWithSpecs.stream()
+                .sorted(Comparator.comparingLong(Orphan::revision))
+                .map(orphan -> Objects.requireNonNull(orphan.spec()))
+                .forEach(spec -> latestById.put(spec.getId(), spec));
+        return latestById.values();
     }
 
     @Command(name = "list", description = "List the orphans, in order of their matches.")
@@ -75,12 +89,11 @@ public final class OrphanCommand {
             List<Orphan> requests = orphans.stream()
                     .filter(orphan -> !orphan.reverse() && orphan.state().equals("kept"))
                     .toList();
-            List<FlowSpec> specs =
-                    requests.stream().map(Orphan::spec).filter(Objects::nonNull).toList();
-            // Each receiver of a stream is an orphan with the same request.
-            FlowFiles.writeFlows(file, specs.stream().distinct().toList());
-            printMessage("Exported " + specs.size() + " of " + requests.size() + " lost requests to " + file
-                    + (specs.size() < requests.size() ? "; the others are known only by their matches" : ""));
+            List<Orphan> known =
+                    requests.stream().filter(orphan -> orphan.spec() != null).toList();
+            FlowFiles.writeAllRules(file, selectLatestRequests(known));
+            printMessage("Exported " + known.size() + " of " + requests.size() + " lost requests to " + file
+                    + (known.size() < requests.size() ? "; the others are known only by their matches" : ""));
         }
     }
 

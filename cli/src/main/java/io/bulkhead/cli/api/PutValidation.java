@@ -13,8 +13,10 @@ import io.bulkhead.model.match.MatchConflicts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -29,8 +31,13 @@ final class PutValidation {
 
     private PutValidation() {}
 
-    /** Returns the error of each invalid put, by its index in {@code specs}. */
-    static Map<Integer, String> findErrors(BulkheadClient client, List<FlowSpec> storedSpecs, List<FlowSpec> specs)
+    /**
+     * Returns the error of each invalid put, by its index in {@code specs}.
+     *
+     * @param refusedIds the stored flows that are refused. One may have no match, or yield it to a put that takes an orphan over.
+     */
+    static Map<Integer, String> findErrors(
+            BulkheadClient client, List<FlowSpec> storedSpecs, Set<String> refusedIds, List<FlowSpec> specs)
             throws IOException, InterruptedException {
         List<ChangeResult> results = submitDryRuns(client, specs);
         Map<String, String> portGroups = new HashMap<>();
@@ -45,13 +52,17 @@ final class PutValidation {
             }
         });
         storedSpecs.forEach(overlay::putFlow);
+        // Only the parent knows whether such a flow is in the way.
+        Set<String> yieldingIds = new HashSet<>(refusedIds);
         Map<Integer, String> errors = new HashMap<>();
         for (int index = 0; index < specs.size(); index++) {
             Problem problem = results.get(index).problem();
-            String error =
-                    problem == null || isConflict(problem) ? findConflict(overlay, specs.get(index)) : problem.detail();
+            String error = problem == null || isConflict(problem)
+                    ? findConflict(overlay, specs.get(index), problem == null ? yieldingIds : Set.of())
+                    : problem.detail();
             if (error == null) {
                 overlay.putFlow(specs.get(index));
+                yieldingIds.remove(specs.get(index).getId());
             } else {
                 errors.put(index, error);
             }
@@ -68,8 +79,8 @@ final class PutValidation {
                 || "diversity_group".equals(problem.field());
     }
 
-    private static @Nullable String findConflict(FlowOverlay overlay, FlowSpec spec) {
-        InvalidFieldException conflict = overlay.findMatchConflict(spec);
+    private static @Nullable String findConflict(FlowOverlay overlay, FlowSpec spec, Set<String> ignoredIds) {
+        InvalidFieldException conflict = overlay.findMatchConflict(spec, ignoredIds);
         if (conflict == null) {
             conflict = overlay.findGroupConflict(spec);
         }

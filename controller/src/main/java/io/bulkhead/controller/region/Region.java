@@ -122,7 +122,7 @@ public final class Region implements Uplink.Child {
         inspectionRelay = new InspectionRelay(inspector, legs, pinnedLegs, report);
         acknowledgements = new Acknowledgements(context, report);
         reportLimit = new TokenBucket(REPORT_BURST_COUNT, REPORT_INTERVAL_NS);
-        uplink = new Uplink(context.environment(), this);
+        uplink = new Uplink(context.environment(), this, context.engine().recovery.laterDeletes.regionTable);
         parentHandler = MultipartHandler.wrapUplink(uplink, context.environment());
         for (ByteString value : store.getTable(LogBatch.PARENT_TERM_TABLE).values()) {
             uplink.restoreRecord(LogBatch.parseValue(UplinkRecord.parser(), value));

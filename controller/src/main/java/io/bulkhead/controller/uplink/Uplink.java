@@ -52,18 +52,28 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
 
     private final Environment environment;
     private final Child child;
+    private final DeletionTable deletions;
     private final UplinkRecord.Builder record = UplinkRecord.newBuilder();
     private boolean isRecordDirty;
     private long writtenAtNs;
     private @Nullable ParentSession session;
 
     public Uplink(Environment environment, Child child) {
+        this(environment, child, new DeletionTable(child::writeRecord, source -> 0));
+    }
+
+    public Uplink(Environment environment, Child child, DeletionTable deletions) {
+        this.deletions = deletions;
         this.environment = environment;
         this.child = child;
     }
 
     public void restoreRecord(UplinkRecord stored) {
-        record.mergeFrom(stored).setUnknownFields(UnknownFieldSet.getDefaultInstance());
+        if (stored.hasDeletion()) {
+            deletions.restoreRecord(stored);
+        } else {
+            record.mergeFrom(stored).setUnknownFields(UnknownFieldSet.getDefaultInstance());
+        }
     }
 
     /** Ends the session of a child that has replaced a part of its state. */
@@ -151,6 +161,10 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         }
         open.receivedSequence = commands.getSequence();
         recordLogPosition(commands);
+        commands.getAssignmentsList()
+                .forEach(assignment -> deletions.revokeDeletion(
+                        assignment.getDeletionKey(), assignment.getRequest().getRevision()));
+        commands.getDeletionsList().forEach(deletions::addDeletion);
         child.onCommandsReceived(commands);
         open.getQueuedCommands().add(commands);
     }
@@ -190,7 +204,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
                 .setParentTerm(current.parentTerm)
                 .setChildTerm(environment.getLog().getTerm());
         if (current.requestsSurvey) {
-            child.describePaths(hello.getSurveyBuilder());
+            child.describePaths(hello.getSurveyBuilder().addAllDeletions(deletions.listDeletions()));
         }
         child.describeState(hello, nowNs);
         hello.setReport(current.reportFilter.apply(

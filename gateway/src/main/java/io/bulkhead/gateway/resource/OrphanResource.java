@@ -42,7 +42,8 @@ public final class OrphanResource {
             int bandwidthKbps,
             int pathCount,
             @Nullable String storedFlowId,
-            @Nullable FlowSpec spec) {}
+            @Nullable FlowSpec spec,
+            long revision) {}
 
     private record Page(List<OrphanView> orphans, @Nullable String nextCursor, List<String> unreadDomains) {}
 
@@ -96,7 +97,8 @@ public final class OrphanResource {
                 orphan.getBandwidthKbps(),
                 orphan.getVersionsCount(),
                 findText(orphan.getStoredFlowId()),
-                orphan.hasSpec() ? orphan.getSpec() : null);
+                orphan.hasSpec() ? orphan.getSpec() : null,
+                orphan.getRevision());
     }
 
     private static @Nullable String findText(String field) {

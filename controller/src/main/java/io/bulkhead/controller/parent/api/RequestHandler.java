@@ -5,6 +5,7 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.MemberLimits;
 import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.LogBatch;
@@ -29,6 +30,7 @@ import io.bulkhead.protocol.Submit;
 import io.bulkhead.protocol.SubmitReply;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Validates operators' changes and applies them to the flow table. */
@@ -53,11 +55,13 @@ public final class RequestHandler {
     private final FlowTable flows;
     private final UpdateEngine engine;
     private final LogBatch batch;
+    private final Counters counters;
 
     public RequestHandler(ParentContext context, UpdateEngine engine) {
         topology = context.topology();
         flows = context.flows();
         batch = context.batch();
+        counters = context.counters();
         this.engine = engine;
         children = context.children();
     }
@@ -146,28 +150,46 @@ public final class RequestHandler {
         if (!meetsPrecondition(change, revision)) {
             return buildMismatch(change, revision);
         }
-        // A new revision replaces an invalid flow, or the orphan that has superseded the stored one.
+        // A new revision replaces an invalid flow, or an orphan that may supersede the stored one.
         if (stored != null
                 && spec.equals(stored)
                 && flows.listByRequestId(spec.getId()).stream()
                         .noneMatch(flow -> (flow.isInvalid() && !flow.isDeleteRequested())
-                                || (!isDryRun && StateRecovery.isSuperseded(flow)))) {
+                                || (!isDryRun && StateRecovery.needsNewRevision(flow, counters)))) {
             return buildAcceptance(isDryRun ? 0 : revision);
         }
-        Outcome rejection = admitPut(spec, stored, overlay, quota);
+        Set<String> replacedIds = listReplacedIds(spec, overlay);
+        Outcome rejection = admitPut(spec, stored, replacedIds, overlay, quota);
         if (rejection != null) {
             return rejection;
         }
         if (isDryRun) {
+            replacedIds.forEach(overlay::deleteFlow);
             overlay.putFlow(spec);
             return buildAcceptance(0);
         }
+        replacedIds.forEach(engine.requests::deleteRequest);
         return buildAcceptance(engine.requests.putRequest(spec));
     }
 
+    /**
+     * Returns the stored flows that a put of {@code spec} deletes, because it takes an orphan over for whose packets they are refused.
+     * The lost log must have deleted them, or changed their matches.
+     */
+    private Set<String> listReplacedIds(FlowSpec spec, FlowOverlay overlay) {
+        if (!engine.recovery.orphans.hasMatch(spec)) {
+            return Set.of();
+        }
+        Set<String> ids = overlay.listOverlappingIds(spec);
+        ids.removeIf(id ->
+                overlay.hasChange(id) || flows.listByRequestId(id).stream().noneMatch(StateRecovery::isSuperseded));
+        return ids;
+    }
+
     /** Returns why {@code spec} cannot replace {@code stored}, or null. Counts what it adds in {@code quota}. */
-    private @Nullable Outcome admitPut(FlowSpec spec, @Nullable FlowSpec stored, FlowOverlay overlay, FlowQuota quota) {
-        InvalidFieldException matchConflict = overlay.findMatchConflict(spec);
+    private @Nullable Outcome admitPut(
+            FlowSpec spec, @Nullable FlowSpec stored, Set<String> replacedIds, FlowOverlay overlay, FlowQuota quota) {
+        InvalidFieldException matchConflict = overlay.findMatchConflict(spec, replacedIds);
         if (matchConflict != null) {
             return buildError(Outcome.Code.DUPLICATE_MATCH, matchConflict);
         }

@@ -4,13 +4,16 @@ import io.bulkhead.controller.parent.state.DirectionMatches;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.PacketMatch;
 import io.bulkhead.model.match.IpProtocols;
+import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.model.match.Prefixes;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressOrBuilder;
 import io.bulkhead.protocol.Orphan;
+import io.bulkhead.routing.BoundaryTopology;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +66,18 @@ public record EntryMatch(
                 orphan.getPort(),
                 orphan.getReverse(),
                 orphan.hasMatch() ? orphan.getMatch() : null);
+    }
+
+    /** Returns the match of the forward direction of {@code flow}, which is one of {@code Receivers.listFlows}. */
+    static EntryMatch fromSpec(FlowSpec flow, BoundaryTopology topology) {
+        EndpointEntry destination = topology.getEndpoint(flow.getDestination());
+        return new EntryMatch(
+                flow.getSource(),
+                destination.getIp(),
+                flow.getProtocolValue(),
+                flow.getPort(),
+                false,
+                PacketMatches.resolve(flow, topology.getEndpoint(flow.getSource()), destination, false));
     }
 
     /** Returns the packets, of a plain flow too. */

@@ -6,6 +6,7 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.protocol.RelayedRequest;
 import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.protocol.SurveyedPath;
@@ -17,6 +18,10 @@ public final class LaterEntries {
 
     public static boolean isLater(SurveyedFlow entry, Flow direction, Counters counters) {
         long revision = getRevision(entry);
+        if (revision != 0 && direction.isDeleteRequested() && getIdHash(entry) != hashId(direction.getSpec())) {
+            // The match has passed to another flow, which this delete does not name.
+            return true;
+        }
         if (revision != 0) {
             return revision > direction.getRevision()
                     && (direction.isDeleteRequested() || getSpecHash(entry) != hashSpec(direction.getSpec()));
@@ -59,6 +64,7 @@ public final class LaterEntries {
         return RelayedRequest.newBuilder()
                 .setRevision(getRevision(entry))
                 .setSpecHash(getSpecHash(entry))
+                .setIdHash(getIdHash(entry))
                 .build();
     }
 
@@ -73,6 +79,18 @@ public final class LaterEntries {
         return entry.hasRelayedRequest()
                 ? entry.getRelayedRequest().getSpecHash()
                 : hashSpec(entry.getRequest().getSpec());
+    }
+
+    private static long getIdHash(SurveyedFlow entry) {
+        return entry.hasRelayedRequest()
+                ? entry.getRelayedRequest().getIdHash()
+                : hashId(entry.getRequest().getSpec());
+    }
+
+    private static long hashId(FlowSpec spec) {
+        return Hashing.farmHashFingerprint64()
+                .hashUnencodedChars(Receivers.getRequestId(spec.getId()))
+                .asLong();
     }
 
     private static long hashSpec(FlowSpec spec) {

@@ -2,7 +2,6 @@ package io.bulkhead.controller.parent.recovery;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -31,7 +30,6 @@ import io.bulkhead.protocol.OrphanPage;
 import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.protocol.SurveyedPath;
 import io.bulkhead.replication.StoreContents;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,8 +138,10 @@ public final class OrphanTable {
         Orphan orphan = orphans.isEmpty() ? null : orphans.get(formatMatch(new EntryMatch(entry.getRequest())));
         return orphan != null
                 && orphan.getIsDiscarded()
-                && entry.getPathsList().stream()
-                        .anyMatch(path -> orphan.getVersionsList().contains(path.getVersion()));
+                && ((orphan.getRevision() != 0
+                                && orphan.getRevision() == entry.getRequest().getRevision())
+                        || entry.getPathsList().stream()
+                                .anyMatch(path -> orphan.getVersionsList().contains(path.getVersion())));
     }
 
     /** Returns null if no orphan has {@code id}. */
@@ -226,7 +226,8 @@ public final class OrphanTable {
                 .setPort(request.getSpec().getPort())
                 .setReverse(request.getReverse())
                 .addAllVersions(versions)
-                .setBandwidthKbps(entry.getPaths(0).getBandwidthKbps());
+                .setRevision(request.getRevision())
+                .setBandwidthKbps(getBandwidthKbps(entry));
         if (request.hasMatch()) {
             orphan.setMatch(request.getMatch());
         }
@@ -243,11 +244,7 @@ public final class OrphanTable {
         }
         try {
             FlowSpec spec = FlowSpecs.validate(Receivers.toRequest(request.getSpec()));
-            PacketMatch packets = PacketMatches.resolve(
-                    request.getSpec(), context.topology().getEndpoint(spec.getSource()), destination, false);
-            EntryMatch named = new EntryMatch(
-                    spec.getSource(), destination.getIp(), spec.getProtocolValue(), spec.getPort(), false, packets);
-            return named.equals(new EntryMatch(request))
+            return EntryMatch.fromSpec(request.getSpec(), context.topology()).equals(new EntryMatch(request))
                             && Receivers.listDestinations(spec).contains(destination.getId())
                     ? spec
                     : null;
@@ -257,8 +254,17 @@ public final class OrphanTable {
         }
     }
 
+    static int getBandwidthKbps(SurveyedFlow entry) {
+        return entry.getPathsCount() > 0
+                ? entry.getPaths(0).getBandwidthKbps()
+                : entry.getRequest().getSpec().getBandwidthKbps();
+    }
+
     static String formatId(SurveyedFlow entry) {
-        long maxVersion = Collections.max(Lists.transform(entry.getPathsList(), SurveyedPath::getVersion));
+        long maxVersion = entry.getPathsList().stream()
+                .mapToLong(SurveyedPath::getVersion)
+                .max()
+                .orElse(entry.getRequest().getRevision());
         return formatMatch(new EntryMatch(entry.getRequest())) + ":" + Long.toUnsignedString(maxVersion, 36);
     }
 

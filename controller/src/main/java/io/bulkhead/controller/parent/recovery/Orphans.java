@@ -8,10 +8,13 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.match.MatchIndex;
 import io.bulkhead.model.match.MatchRules;
 import io.bulkhead.model.match.Selector;
+import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.Orphan;
@@ -29,24 +32,29 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The surveyed ingress entries for which the top group's log has no request, or only an earlier one. Each goes on forwarding
- * until its paths fail, or an operator puts its match or discards it.
+ * The surveyed ingress entries for which the top group's log has no request, or only an earlier one. Each stays until an
+ * operator puts its match or discards it. One that is known only from its switch also ends with its last path.
  */
 public final class Orphans {
     private static final int MAX_PATH_COUNT = 2;
 
     /** What one child has. */
     private static final class Source {
-        /** By the child's key. One without paths stays only while its switch is unread, or beside an orphan with its match. */
+        /** By the child's key. One that is no orphan stays only while its switch is unread, or beside an orphan with its match. */
         final Map<Long, SurveyedFlow> entries = new LinkedHashMap<>();
 
-        /** The keys of the entries with paths. */
+        /** The keys of the orphans. */
         final Map<EntryMatch, Long> keysByMatch = new HashMap<>();
 
         /** Those of {@link #keysByMatch}, and the ones that have left it since the survey. */
         final MatchIndex<EntryMatch> matches = new MatchIndex<>();
 
         final Multimap<Integer, Long> keysByLabel = ArrayListMultimap.create();
+
+        boolean isOrphan(SurveyedFlow entry) {
+            Long key = keysByMatch.get(new EntryMatch(entry.getRequest()));
+            return key != null && key == entry.getRequest().getFlowKey();
+        }
 
         @Nullable
         SurveyedFlow findOrphan(EntryMatch match) {
@@ -78,10 +86,11 @@ public final class Orphans {
             Child child, Collection<SurveyedFlow> unknownFlows, Set<Flow> deferredFlows, ChildSurveys surveys) {
         Source source = new Source();
         sources.put(child, source);
+        Set<Long> unconfirmedKeys = surveys.findUnconfirmedKeys(child.number);
         for (SurveyedFlow entry : unknownFlows) {
             long key = entry.getRequest().getFlowKey();
             EntryMatch match = new EntryMatch(entry.getRequest());
-            if (entry.getPathsCount() > 0 && source.entries.putIfAbsent(key, entry) == null) {
+            if (canBeOrphan(entry, unconfirmedKeys) && source.entries.putIfAbsent(key, entry) == null) {
                 if (source.keysByMatch.putIfAbsent(match, key) == null) {
                     source.matches.addOwner(listSelectors(match), match);
                 }
@@ -108,6 +117,27 @@ public final class Orphans {
                         || deferredMatches.contains(new EntryMatch(orphan)));
     }
 
+    /**
+     * Returns whether {@code entry} forwards, or is a request that an intact child holds without a path. An unconfirmed one may be
+     * deleted, or be from the child's old log.
+     */
+    public static boolean canBeOrphan(SurveyedFlow entry, Set<Long> unconfirmedKeys) {
+        Ingress request = entry.getRequest();
+        return entry.getPathsCount() > 0
+                || (request.getRevision() != 0 && !unconfirmedKeys.contains(request.getFlowKey()));
+    }
+
+    /** Returns whether a put of {@code request} would take an orphan over. */
+    public boolean hasMatch(FlowSpec request) {
+        Source source = sources.get(context.children()
+                .getChild(context.topology().getEndpoint(request.getSource()).getDomain()));
+        return source != null
+                && !source.keysByMatch.isEmpty()
+                && Receivers.listFlows(request).stream()
+                        .anyMatch(
+                                flow -> source.keysByMatch.containsKey(EntryMatch.fromSpec(flow, context.topology())));
+    }
+
     public boolean hasMatch(Flow direction) {
         return getSource(context.children().getSource(direction)).keysByMatch.containsKey(new EntryMatch(direction));
     }
@@ -132,9 +162,10 @@ public final class Orphans {
 
     /** A put names all receivers of its stream. One that it omits would go on receiving, and keep the shared meter at its own rate. */
     public void discardOmittedReceivers(Child child) {
-        for (SurveyedFlow entry : getEntries(child).values()) {
+        Source source = getSource(child);
+        for (SurveyedFlow entry : source.entries.values()) {
             EntryMatch match = new EntryMatch(entry.getRequest());
-            if (match.hasReceiver() && entry.getPathsCount() > 0 && !table.isDiscarded(entry)) {
+            if (match.hasReceiver() && source.isOrphan(entry) && !table.isDiscarded(entry)) {
                 Flow sibling = table.findStoredFlow(match, match::sharesEntry);
                 if (sibling != null
                         && LaterEntries.isEarlier(entry, sibling, context.counters())
@@ -152,16 +183,14 @@ public final class Orphans {
 
     /** Returns whether {@code entry} is later than the request of {@code direction}, and no operator has discarded it. */
     public boolean supersedesFlow(SurveyedFlow entry, Flow direction) {
-        return entry.getPathsCount() > 0
-                && LaterEntries.isLater(entry, direction, context.counters())
-                && !table.isDiscarded(entry);
+        return LaterEntries.isLater(entry, direction, context.counters()) && !table.isDiscarded(entry);
     }
 
     /** Returns whether a command about {@code direction} would change an orphan that it does not name, or it has been refused for overlapping one. */
     public boolean blocksFlow(Flow direction) {
         Source source = getSource(context.children().getSource(direction));
         SurveyedFlow entry = source.findOrphan(new EntryMatch(direction));
-        return (entry != null && supersedesFlow(entry, direction))
+        return (entry != null && !direction.isDeleteRequested() && supersedesFlow(entry, direction))
                 || hasForeignKey(direction)
                 || (direction.owner.getRefusal() != null
                         && direction.owner.getRefusal().getReason() == RefusalReason.ORPHAN
@@ -217,7 +246,7 @@ public final class Orphans {
         }
         for (IngressStatus status : report.getIngressesList()) {
             SurveyedFlow entry = source.entries.get(status.getFlowKey());
-            if (entry != null && entry.getPathsCount() > 0 && !status.getUnconfirmed()) {
+            if (entry != null && (entry.getPathsCount() > 0 || source.isOrphan(entry)) && !status.getUnconfirmed()) {
                 isChanged |= setPaths(child, entry, listPaths(entry, status));
             }
         }
@@ -248,7 +277,7 @@ public final class Orphans {
                         path -> path.getVersion() == version,
                         SurveyedPath.newBuilder()
                                 .setVersion(version)
-                                .setBandwidthKbps(entry.getPaths(0).getBandwidthKbps())
+                                .setBandwidthKbps(OrphanTable.getBandwidthKbps(entry))
                                 .build()))
                 .toList();
     }
@@ -259,7 +288,7 @@ public final class Orphans {
         }
         Source source = getSource(child);
         long key = entry.getRequest().getFlowKey();
-        if (paths.isEmpty()) {
+        if (paths.isEmpty() && entry.getRequest().getRevision() == 0) {
             // A new survey gives the entry to a stored flow.
             if (!child.ingressFlows.contains(context.flows().findByKey(key))) {
                 sendRemoval(child, entry);

@@ -14,7 +14,7 @@ public final class RecoveryAlarms {
 
     private static final String RECOVERY_DETAIL =
             "the parent may have lost state, and compares its log with the switches. "
-                    + "If the log is old, the flows that were deleted since are installed again";
+                    + "If the log is old, a flow that was deleted since is withheld, or installed again if its source has lost state too";
 
     private final ParentContext context;
     private final OrphanTable orphans;

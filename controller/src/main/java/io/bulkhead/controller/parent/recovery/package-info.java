@@ -11,6 +11,9 @@
  * from before the recovery is frozen, with its capacity reserved, until it fails, or until its source has read every
  * switch and has no orphan on it. Each leader starts its labels at a pseudorandom value, since 20 bits hold no
  * incarnation number. A new route can still take a label that only unread switches have; its flows move when both show.
+ * A frozen route's hops lose only the bandwidth of a confirmed path that has left, so no flow is reserved twice.
+ *
+ * <p>A restored flow is withheld only on its source's durable record of a later delete. Its absence from a survey proves nothing.
  *
  * <p>Operators' drains and quarantines have revisions. Each group starts a session by sending the latest to its child,
  * which applies only newer ones, so an old release never clears later evidence. A top group that has lost state adopts

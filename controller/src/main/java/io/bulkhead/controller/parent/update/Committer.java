@@ -151,8 +151,9 @@ final class Committer {
         if (session != null && !direction.isRemoved() && !StateRecovery.isUnsurveyed(direction)) {
             context.parent
                     .batch()
-                    .runAfterCommit(() ->
-                            session.getOutbox().addRemovedFlows(direction.key).addReleasedHolds(direction.key));
+                    .runAfterCommit(() -> context.laterDeletes.addDeletion(
+                            direction,
+                            session.getOutbox().addRemovedFlows(direction.key).addReleasedHolds(direction.key)));
         }
     }
 }

@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.recovery.EntryMatch;
+import io.bulkhead.controller.parent.recovery.LaterDeletes;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
@@ -114,6 +115,7 @@ final class DomainRecovery {
     private IngressStatus assignFlow(Flow direction, IngressStatus status) {
         FlowAssignment.Builder assignment = FlowAssignment.newBuilder()
                 .setProvisionalKey(status.getFlowKey())
+                .setDeletionKey(direction.isDeleteRequested() ? 0 : LaterDeletes.computeKey(direction))
                 .setRequest(Committer.createRequest(direction, direction.getSpec(), direction.getRevision()))
                 .setPathsRevision(isRevisionKnown(direction, status) ? direction.getPathsRevision() : 0);
         for (Path path : direction.copyHeldPaths()) {

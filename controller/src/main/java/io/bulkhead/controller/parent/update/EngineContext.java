@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.recovery.LaterDeletes;
 import io.bulkhead.controller.parent.recovery.RetainedHops;
 import io.bulkhead.controller.parent.recovery.RetainedLabels;
 import io.bulkhead.controller.parent.state.DrainingPathLog;
@@ -28,6 +29,7 @@ final class EngineContext {
     final RerouteTimeline timeline;
     final RetainedHops retainedHops;
     final RetainedLabels retainedLabels;
+    final LaterDeletes laterDeletes;
     final HopSender hops;
     final RequestWindow window;
 
@@ -56,6 +58,7 @@ final class EngineContext {
         timeline = new RerouteTimeline(parent.environment());
         retainedHops = new RetainedHops(parent);
         retainedLabels = new RetainedLabels(parent);
+        laterDeletes = new LaterDeletes(parent);
         hops = new HopSender(children, parent.routes(), retainedHops);
         window = new RequestWindow(this);
     }

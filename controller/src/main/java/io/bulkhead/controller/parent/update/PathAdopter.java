@@ -59,14 +59,22 @@ final class PathAdopter {
                     "an orphan with another match takes some of its packets, or shares its stream's meter; put or discard that orphan")
             .build();
 
+    private static final Refusal WITHHELD = Refusal.newBuilder()
+            .setReason(RefusalReason.WITHHELD)
+            .setDetail(
+                    "its source has recorded a later delete or replacement, which the parent has lost; delete the flow, or put it again")
+            .build();
+
     private final EngineContext context;
+    private final Requests requests;
     private final ChildSurveys surveys;
     private final Orphans orphans;
 
     /** By route label: the bandwidth of the paths that have been added. */
     private final Int2LongOpenHashMap addedKbps = new Int2LongOpenHashMap();
 
-    PathAdopter(EngineContext context, ChildSurveys surveys, Orphans orphans) {
+    PathAdopter(EngineContext context, Requests requests, ChildSurveys surveys, Orphans orphans) {
+        this.requests = requests;
         this.orphans = orphans;
         this.context = context;
         this.surveys = surveys;
@@ -81,8 +89,18 @@ final class PathAdopter {
         for (SurveyedFlow surveyed : surveys.listFlows(child)) {
             Ingress request = surveyed.getRequest();
             Flow keyed = EntryMatch.findFlow(context.parent.flows(), request);
-            Flow direction = keyed != null ? keyed : selectFlow(flowsByMatch.get(new EntryMatch(request)), surveyed);
-            if (direction != null && isSuperseded(direction, surveyed)) {
+            boolean canBeOrphan = Orphans.canBeOrphan(surveyed, unconfirmedKeys);
+            if (keyed != null
+                    && !canBeOrphan
+                    && !surveys.isEndpointUnread(keyed.source)
+                    && context.laterDeletes.isDeleted(keyed)) {
+                // Only a region's old log has the flow. Its domain has recorded the delete.
+                continue;
+            }
+            Flow direction = keyed != null
+                    ? keyed
+                    : selectFlow(flowsByMatch.get(new EntryMatch(request)), surveyed, canBeOrphan);
+            if (direction != null && canBeOrphan && isSuperseded(direction, surveyed)) {
                 unknownFlows.add(surveyed);
                 if (!direction.isDeleteRequested() && absentFlows.remove(direction)) {
                     refuseFlow(direction, SUPERSEDED);
@@ -105,20 +123,28 @@ final class PathAdopter {
                 .forEach(absentFlows::remove);
         Set<Integer> unknownLabels = collectRouteLabels(unknownFlows);
         for (Flow direction : absentFlows) {
-            if (StateRecovery.isUnsurveyed(direction) && orphans.overlapsFlow(direction)) {
-                refuseFlow(direction, OVERLAPPED);
-                continue;
-            }
-            // A region's old log may have a flow that was deleted since, which it must not route again.
-            if (StateRecovery.isUnsurveyed(direction)
-                    && !needsAssignment(direction)
-                    && !sharesRoute(direction, unknownLabels)
-                    && !orphans.hasForeignKey(direction)
-                    && !surveys.isEndpointUnread(direction.source)) {
-                resumeFlow(direction);
+            if (StateRecovery.isUnsurveyed(direction)) {
+                resolveAbsentFlow(direction, unknownLabels);
             }
         }
         return new Remainder(deferredFlows, unknownFlows);
+    }
+
+    /** Absence proves no delete: the flow may have been refused, or its switch may have restarted. */
+    private void resolveAbsentFlow(Flow direction, Set<Integer> unknownLabels) {
+        // A region's old log may have a flow that was deleted since, which it must not route again.
+        boolean canResume = !needsAssignment(direction)
+                && !sharesRoute(direction, unknownLabels)
+                && !orphans.hasForeignKey(direction)
+                && !surveys.isEndpointUnread(direction.source);
+        if (canResume && context.laterDeletes.isDeleted(direction)) {
+            requests.invalidateRequest(direction.owner, WITHHELD);
+        }
+        if (orphans.overlapsFlow(direction)) {
+            refuseFlow(direction, OVERLAPPED);
+        } else if (canResume) {
+            resumeFlow(direction);
+        }
     }
 
     private boolean isSuperseded(Flow direction, SurveyedFlow surveyed) {
@@ -137,9 +163,9 @@ final class PathAdopter {
     }
 
     /** A deleted flow and its successor can have one match, and a region's log may lack the successor. */
-    private static @Nullable Flow selectFlow(List<Flow> candidates, SurveyedFlow surveyed) {
+    private static @Nullable Flow selectFlow(List<Flow> candidates, SurveyedFlow surveyed, boolean canBeOrphan) {
         return candidates.stream()
-                .filter(direction -> mayOwnEntry(direction, surveyed))
+                .filter(direction -> mayOwnEntry(direction, surveyed, canBeOrphan))
                 .max(Comparator.comparing((Flow direction) -> hasActivePath(direction, surveyed))
                         .thenComparing(direction ->
                                 direction.getInherited() != null && direction.getInherited().ownsAdoptedEntry)
@@ -147,11 +173,11 @@ final class PathAdopter {
                 .orElse(null);
     }
 
-    private static boolean mayOwnEntry(Flow direction, SurveyedFlow surveyed) {
+    private static boolean mayOwnEntry(Flow direction, SurveyedFlow surveyed, boolean canBeOrphan) {
         InheritedFlow inherited = direction.getInherited();
         if (inherited == null) {
-            // Under another key and without paths, it may be a deleted predecessor in a region's old log.
-            return hasProvisionalKey(surveyed) || surveyed.getPathsCount() > 0;
+            // Any other entry under another key may be a deleted predecessor in a region's old log.
+            return hasProvisionalKey(surveyed) || canBeOrphan;
         }
         if (inherited.getFormerKeys().contains(surveyed.getRequest().getFlowKey())) {
             return true;

@@ -58,11 +58,11 @@ public final class Requests {
         return revision;
     }
 
-    /** Such a put starts no update. A flow that an orphan has superseded needs one. */
-    private static boolean changesOnlyDescription(Flow flow, FlowSpec spec, String description) {
+    /** Such a put starts no update. A flow that an orphan may supersede needs one. */
+    private boolean changesOnlyDescription(Flow flow, FlowSpec spec, String description) {
         return !description.equals(flow.getDescription())
                 && spec.equals(flow.getSpec())
-                && !StateRecovery.isSuperseded(flow);
+                && !StateRecovery.needsNewRevision(flow, context.parent.counters());
     }
 
     /** Returns the new revision. */

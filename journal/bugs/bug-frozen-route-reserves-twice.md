@@ -1,0 +1,16 @@
+# A flow that leaves a frozen route is reserved twice
+
+**Found by** a model-made tester, on real processes.
+
+**How it showed.** After a restore, a put took over one of two orphans of a route. Their link had 3,750 of 2,000 kbit/s reserved. When the source domain flooded both routes, 1 of 200 packets of a flow that avoids it arrived in time.
+
+**Cause.** The search credits a flow with its own reservation, but a frozen route got no command, and kept its whole rate.
+
+**Fix.** `HopReduction` lowers a frozen route's hops by each path that has left it, if the source's survey had that path or an update was credited with it. A path that only the old log has lowers nothing, since the hops may have lost it before the survey.
+
+**Cost.** None measured.
+
+**Test.** `FrozenRouteTest`. The tester's script now shows 1,950 of 2,000 kbit/s, and 200 of 200 packets.
+
+**Rejected, by reasoning.** Without the credit, the takeover of an orphan on a full link would be refused. A floor at the listed orphans' bandwidth would let a liar keep both routes by inventing orphans.
+A logged reduction could return with a backup, and throttle later flows.

@@ -1,0 +1,237 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.Orphan;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.runtime.Conditions;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that were deleted, renamed or changed after the top group's backup. */
+class RestoredRequestsTest {
+    private ChainFixture chain;
+
+    @ParameterizedTest
+    @CsvSource({"false, ''", "true, ''", "true, west", "true, a"})
+    void deletedFlowsAreWithheldUntilAPut(boolean hasRegions, String emptiedGroupId) {
+        start(hasRegions);
+        List<FlowSpec> flows = Stream.of(
+                        chain.createFlow("a", "c"),
+                        chain.createFlow("a", "b"),
+                        chain.createFlow("a", "a"),
+                        chain.createFlow("a", "c").setBidirectional(true))
+                .map(flow -> chain.putFlow(flow, 500))
+                .toList();
+        getParent().saveBackup();
+        flows.forEach(flow -> chain.deleteFlow(flow, 1_000));
+        if (!emptiedGroupId.isEmpty()) {
+            chain.cluster.getGroup(emptiedGroupId).loseDisks(false, SECOND_NS);
+            chain.runForMs(8_000);
+        }
+        chain.cluster.getGroups().forEach(group -> group.injectFault(Group.Fault.KILL, SECOND_NS, true));
+        chain.runForMs(6_000);
+
+        restoreParent();
+        getParent().injectFault(Group.Fault.KILL, SECOND_NS, true);
+        chain.runForMs(8_000);
+
+        flows.forEach(this::assertWithheld);
+        assertRecovered();
+        assertThat(chain.getParentMetric("bulkhead_boundary_reserved_kbps")).isZero();
+        flows.forEach(flow -> chain.putFlow(flow.toBuilder(), 1_000));
+        flows.forEach(this::assertInstalled);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void formerMatchOfAFlowStaysClosed(boolean hasRegions) {
+        start(hasRegions);
+        FlowSpec stored = chain.putFlow(chain.createFlow("a", "c"), 500);
+        getParent().saveBackup();
+        FlowSpec later = watchFlow(chain.putFlow(stored.toBuilder().setPort(9_000), 2_000));
+
+        restoreParent();
+
+        assertWithheld(stored);
+        chain.putFlow(later.toBuilder(), 8_000);
+        assertInstalled(later);
+        assertRecovered();
+    }
+
+    @Test
+    void flowIsInstalledAgainWithoutARecordOfItsDelete() {
+        start(false);
+        FlowSpec flow = chain.putFlow(chain.createFlow("a", "c"), 500);
+        getParent().saveBackup();
+        chain.deleteFlow(flow, 1_000);
+        chain.cluster.getGroup("a").loseDisks(false, SECOND_NS);
+
+        restoreParent();
+
+        assertInstalled(flow);
+    }
+
+    /** Domain b passes the record of a delete in domain a off as its own. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyTheSourceCanWithholdAFlow(boolean hasRegions) {
+        start(hasRegions);
+        FlowSpec flow = chain.putFlow(chain.createFlow("a", "a"), 500);
+        getParent().saveBackup();
+        chain.liar.getScript("a").commandFilter = commands -> {
+            if (commands.getDeletionsCount() > 0) {
+                chain.liar.getScript("b").helloFilter = message -> {
+                    var forged = message.toBuilder();
+                    forged.getHelloBuilder().getSurveyBuilder().addAllDeletions(commands.getDeletionsList());
+                    return forged.build();
+                };
+            }
+            return commands.toBuilder().clearDeletions().build();
+        };
+        chain.deleteFlow(flow, 1_000);
+        if (hasRegions) {
+            chain.cluster.getGroup("west").loseDisks(false, SECOND_NS);
+        }
+
+        restoreParent();
+
+        assertInstalled(flow);
+    }
+
+    /** The first restore gives the running entry to the request that the record covers. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recreatedFlowOutlastsTheRecordOfItsDelete(boolean hasRegions) {
+        start(hasRegions);
+        FlowSpec flow = chain.putFlow(chain.createFlow("a", "c"), 500);
+        getParent().saveBackup();
+        chain.deleteFlow(flow, 1_000);
+        chain.putFlow(flow.toBuilder(), 1_000);
+        restoreParent();
+        getParent().saveBackup();
+
+        chain.cluster.getGroup("a").injectFault(Group.Fault.KILL, 2 * SECOND_NS, true);
+        chain.fabric.getDomainSwitches("a").forEach(node -> chain.fabric.setSwitchDown(node, true, ChainFixture.MS));
+        chain.runForMs(500);
+        chain.fabric.getDomainSwitches("a").forEach(node -> chain.fabric.setSwitchDown(node, false, ChainFixture.MS));
+        restoreParent();
+        chain.runForMs(8_000);
+
+        assertInstalled(flow);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void renamedFlowKeepsForwarding(boolean hasRegions, boolean deletesStoredFlowFirst) {
+        start(hasRegions);
+        FlowSpec stored = chain.putFlow(chain.createFlow("a", "c"), 500);
+        getParent().saveBackup();
+        chain.deleteFlow(stored, 1_000);
+        FlowSpec renamed = watchFlow(chain.putFlow(stored.toBuilder().setId("renamed"), 1_000));
+        restoreParent();
+
+        if (deletesStoredFlowFirst) {
+            chain.deleteFlow(stored, 4_000);
+            assertThat(chain.getRecord(stored).getState()).isEqualTo(FlowState.DELETED);
+        }
+        chain.putFlow(renamed.toBuilder(), 8_000);
+
+        assertInstalled(renamed);
+        assertThat(chain.getRecord(stored).getState()).isEqualTo(FlowState.DELETED);
+        assertRecovered();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unchangedPutOutranksAnOrphanThatIsListedLater(boolean hasRegions) {
+        start(hasRegions);
+        FlowSpec stored = watchFlow(chain.putFlow(chain.createFlow("a", "c").setBandwidthKbps(5_000), 500));
+        getParent().saveBackup();
+        chain.putFlow(stored.toBuilder().setBandwidthKbps(100), 1_000);
+        chain.cluster.getGroup("a").injectFault(Group.Fault.KILL, 16 * SECOND_NS, true);
+        restoreParent();
+
+        chain.putFlow(stored.toBuilder(), 16_000);
+
+        assertInstalled(stored);
+        assertThat(chain.getRecord(stored).getPaths(0).getBandwidthKbps()).isEqualTo(5_000);
+        assertRecovered();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void laterRequestsWithoutAPathAreOrphans(boolean hasRegions, boolean discardsThem) {
+        start(hasRegions);
+        FlowSpec stored = chain.putFlow(chain.createFlow("a", "c"), 500);
+        getParent().saveBackup();
+        FlowSpec modified = chain.putFlow(stored.toBuilder().setBandwidthKbps(900), 500);
+        FlowSpec added = chain.putFlow(chain.createFlow("a", "c"), 500);
+        chain.cutLink("b-c");
+        chain.runForMs(3_000);
+
+        restoreParent();
+        chain.repairLink("b-c");
+
+        OrphanClient client = new OrphanClient(chain);
+        assertThat(client.listOrphans()).map(Orphan::getSpec).containsExactlyInAnyOrder(modified, added);
+        if (discardsThem) {
+            client.discardAllOrphans();
+        } else {
+            List.of(modified, added).forEach(flow -> chain.putFlow(flow.toBuilder(), 0));
+        }
+        chain.runForMs(10_000);
+        assertInstalled(stored);
+        assertThat(chain.getRecord(stored).getPaths(0).getBandwidthKbps()).isEqualTo(discardsThem ? 100 : 900);
+        assertThat(chain.isForwarding(added)).isEqualTo(!discardsThem);
+        assertRecovered();
+    }
+
+    private void start(boolean hasRegions) {
+        chain = new ChainFixture(
+                Conditions.FAST, hasRegions ? Map.of("a", "west", "b", "west", "c", "east") : Map.of(), "200 a b c");
+    }
+
+    private FlowSpec watchFlow(FlowSpec flow) {
+        chain.repeatTask(5, () -> assertThat(chain.isForwarding(flow)).isTrue());
+        return flow;
+    }
+
+    private Group getParent() {
+        return chain.cluster.getGroup(Network.PARENT_GROUP);
+    }
+
+    private void restoreParent() {
+        getParent().restoreBackup(SECOND_NS);
+        chain.runForMs(12_000);
+    }
+
+    private void assertWithheld(FlowSpec flow) {
+        assertThat(chain.getRecord(flow).getRefusal().getReason()).isEqualTo(RefusalReason.WITHHELD);
+        assertThat(chain.getRecord(flow).getSpec()).isEqualTo(flow);
+        assertThat(FlowKey.listKeys(flow)).allMatch(key -> chain.fabric.walkTables(key, false) == null);
+    }
+
+    private void assertInstalled(FlowSpec flow) {
+        assertThat(chain.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(chain.isForwarding(flow)).isTrue();
+    }
+
+    private void assertRecovered() {
+        assertThat(chain.cluster.getOperator().findOverview().getAlarmsList())
+                .map(Alarm::getKind)
+                .doesNotContain("unknown_flows", "state_recovery");
+    }
+}
