@@ -6,11 +6,14 @@
 
 **Cause.** Admission counted flows. Such a flow has a classifier for each pair of prefixes, 64 or 128, and by their fields each took about 400 bytes, and as much again while a new leader read the switch.
 
-**Fix.** `FlowWeights` gives each flow a weight from its classifiers and its lists of names. The API's admission, the limit of a source that reports its heap later, the import's check and the gateway's window all use it.
+**Fix.** `FlowWeights` gives each flow a weight from its classifiers and its lists of names. The API's admission, the limit of a source that reports its heap later, the bound of tombstones, the import's check and the gateway's window all use it.
 It replaces the separate count of `exclude_domains`, which no domain's limit included. The import's check now also counts the receivers that a row adds to a stored stream.
 
 A weight alone would have left a stuck domain stuck, since its log has the flows. So a classifier compiles its entry on demand, and a comparison with the switch keeps no copy of each entry as a key. The limit of a table read follows the heap.
 
-**Cost.** A default domain takes about 8,100 such flows. A modification that widens a flow can get 409. A few `exclude_domains` are now free.
+**What failed.** The first weights let a diverse stream with 16 receivers of 41 characters count as 16 flows. A run that filled a default domain with them never settled: a leader had 282 MB live with 30,256 of its 64,848 receivers.
+Names now weigh twice as much, and a diverse stream pays for its routes. The same run showed audits busy with hashing, because the first comparison built an entry's deletion at each probe of its set.
 
-**Tests.** In `HeapLimitTest`: `classifiersCountAgainstTheLimitOfTheirDomain`, `namesOfEarlierChangesInABatchCountAgainstTheLimit`. `ScriptedGatewayTest.importCountsTheReceiversThatItAddsToAStoredStream`.
+**Cost.** A default domain takes about 8,100 such flows, or 32,000 diverse streams. A modification that widens a flow can get 409. A few `exclude_domains` are now free.
+
+**Tests.** In `HeapLimitTest`: `classifiersCountAgainstTheLimitOfTheirDomain`, `namesOfEarlierChangesInABatchCountAgainstTheLimit`, `deletedWideFlowsStayWithinTheFlowLimit`. `ScriptedGatewayTest.importCountsTheReceiversThatItAddsToAStoredStream`.

@@ -74,7 +74,7 @@ final class AdmissionIT {
         assertThat(importFlows(fromWest.subList(0, 17_000))).contains("nothing was imported", "that start in west");
         List<FlowSpec> excluding = createFlows("pdc", "pmu", 9_500).stream()
                 .map(spec -> spec.toBuilder()
-                        .addAllExcludeDomains(IntStream.range(10, 23)
+                        .addAllExcludeDomains(IntStream.range(10, 17)
                                 .mapToObj(index -> "d".repeat(62) + index)
                                 .toList())
                         .build())

@@ -7,7 +7,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * As how many ordinary flows a stored flow counts against the {@link FlowLimits}. Its lists of names take memory in every
+ * As how many ordinary flows a stored flow counts against the {@link FlowLimits}. Its names and its own routes take memory in every
  * process, and its classifiers in the domain in which it starts.
  */
 public final class FlowWeights {
@@ -16,14 +16,16 @@ public final class FlowWeights {
 
     public record SourceCharge(EndpointEntry source, int regionWeight, int domainWeight) {}
 
-    /** A name's character takes two bytes, decoded and stored, so this is about the live size of an ordinary flow in a domain. */
-    private static final int POINTS_PER_FLOW = 1_200;
+    /** A point is about two bytes of a domain's live heap. A flow's budget has room for this many, so they are rounded down. */
+    private static final int POINTS_PER_FLOW = 600;
 
     /** Besides one point for each character. */
     private static final int POINTS_PER_NAME = 32;
 
-    /** With its copy in a read of the switch's tables. */
-    private static final int POINTS_PER_CLASSIFIER = 150;
+    /** A stream shares no route with other flows, and a diverse one has two. */
+    private static final int POINTS_PER_DIVERSE_STREAM = 600;
+
+    private static final int POINTS_PER_CLASSIFIER = 75;
 
     private FlowWeights() {}
 
@@ -35,6 +37,9 @@ public final class FlowWeights {
     /** Returns the weight of one direction in its source domain. {@code match} is null for a plain flow. */
     public static int computeDomainWeight(FlowSpec flow, @Nullable PacketMatch match) {
         int points = countPoints(flow.getDestinationsList()) + countPoints(flow.getExcludeDomainsList());
+        if (PacketMatches.isStream(flow) && flow.getDiversityCount() > 0) {
+            points += POINTS_PER_DIVERSE_STREAM;
+        }
         if (match != null) {
             points += POINTS_PER_CLASSIFIER * Math.max(0, PacketMatches.countClassifiers(match) - 1);
         }

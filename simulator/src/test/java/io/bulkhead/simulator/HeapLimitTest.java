@@ -194,18 +194,14 @@ class HeapLimitTest {
         assertThat(checkFlows(fixture, "b", 1)).isEqualTo(Outcome.Code.ACCEPTED);
     }
 
-    /** Each receiver has all the long names, and so counts twice. */
+    /** Each receiver has all the long names, and so counts as 3. */
     @ParameterizedTest
-    @CsvSource({"63, FLOW_LIMIT", "64, ACCEPTED"})
+    @CsvSource({"95, FLOW_LIMIT", "96, ACCEPTED"})
     void namesOfEarlierChangesInABatchCountAgainstTheLimit(int maxFlowCount, Outcome.Code expected) {
         ContainmentFixture fixture = new ContainmentFixture(createWideDiamond());
         Submit.Builder submit = Submit.newBuilder().setDryRun(true).setMaxFlowCount(maxFlowCount);
         for (int port = 1; port <= 2; port++) {
-            submit.addChanges(FlowChange.newBuilder()
-                    .setPut(createFlow(port, "a", "e").toBuilder()
-                            .clearDestination()
-                            .setGroupIp(0xef01_0101)
-                            .addAllDestinations(RECEIVERS)));
+            submit.addChanges(FlowChange.newBuilder().setPut(createStream(port)));
         }
 
         assertThat(submitChanges(fixture, submit)).isEqualTo(expected);
@@ -291,6 +287,29 @@ class HeapLimitTest {
                         fixture.simulation.cluster().getGroup("parent").copyStore()))
                 .extracting(record -> record.getSpec().getId())
                 .containsExactlyInAnyOrder("flow-4", "flow-5");
+    }
+
+    @Test
+    void deletedWideFlowsStayWithinTheFlowLimit() {
+        ContainmentFixture fixture = new ContainmentFixture(createWideDiamond());
+        Submit.Builder submit = Submit.newBuilder().setDryRun(true).setMaxFlowCount(3 * RECEIVERS.size());
+        submitChanges(fixture, submit.addChanges(FlowChange.newBuilder().setPut(createStream(1))));
+        for (int port = 1; port <= 3; port++) {
+            fixture.putFlow(createStream(port).build(), 1_000);
+            fixture.simulation.getOperator().deleteFlow("flow-" + port);
+            fixture.runForMs(1_000);
+        }
+
+        assertThat(FlowRecords.readRecords(
+                        fixture.simulation.cluster().getGroup("parent").copyStore()))
+                .hasSize(RECEIVERS.size());
+    }
+
+    private static FlowSpec.Builder createStream(int port) {
+        return createFlow(port, "a", "e").toBuilder()
+                .clearDestination()
+                .setGroupIp(0xef01_0101)
+                .addAllDestinations(RECEIVERS);
     }
 
     /** Adds {@link #RECEIVERS} to domain e, and a LAN of 8 prefixes to a and to e. */

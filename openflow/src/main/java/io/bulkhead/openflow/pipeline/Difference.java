@@ -1,6 +1,5 @@
 package io.bulkhead.openflow.pipeline;
 
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bulkhead.openflow.pipeline.MeterDeviations.Deviation;
@@ -12,7 +11,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenCustomHashSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -27,16 +25,12 @@ public final class Difference {
     private static final Hash.Strategy<byte[]> BY_IDENTITY = new Hash.Strategy<>() {
         @Override
         public int hashCode(byte[] entry) {
-            return Hashing.farmHashFingerprint64()
-                    .hashBytes(FlowMods.createDeletion(entry))
-                    .asInt();
+            return FlowMods.hashIdentity(entry);
         }
 
         @Override
         public boolean equals(byte @Nullable [] first, byte @Nullable [] second) {
-            return first != null
-                    && second != null
-                    && Arrays.equals(FlowMods.createDeletion(first), FlowMods.createDeletion(second));
+            return first != null && second != null && FlowMods.haveSameIdentity(first, second);
         }
     };
 

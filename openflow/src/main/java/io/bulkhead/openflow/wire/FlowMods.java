@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.wire;
 
+import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,6 +70,25 @@ public final class FlowMods {
 
     private static int getInstructionsOffset(byte[] entry) {
         return MATCH_OFFSET + Wire.alignLength(Field.readMatchLength(entry, MATCH_OFFSET));
+    }
+
+    /** Returns whether the two have the same {@link #createDeletion}. */
+    public static boolean haveSameIdentity(byte[] first, byte[] second) {
+        return getTable(first) == getTable(second)
+                && getPriority(first) == getPriority(second)
+                && Arrays.equals(first, MATCH_OFFSET, getMatchEnd(first), second, MATCH_OFFSET, getMatchEnd(second));
+    }
+
+    /** Is consistent with {@link #haveSameIdentity}. */
+    public static int hashIdentity(byte[] entry) {
+        return getPriority(entry)
+                + Hashing.farmHashFingerprint64()
+                        .hashBytes(entry, MATCH_OFFSET, getMatchEnd(entry) - MATCH_OFFSET)
+                        .asInt();
+    }
+
+    private static int getMatchEnd(byte[] entry) {
+        return MATCH_OFFSET + Field.readMatchLength(entry, MATCH_OFFSET);
     }
 
     /** Returns the flow-mod that deletes {@code entry}. Entries that replace each other have equal deletions. */

@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.state;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.FlowWeights;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Inheritance;
 import io.bulkhead.routing.BoundaryTopology;
@@ -22,6 +23,7 @@ public final class RequestEditor {
     private final Counters counters;
     private final FlowLog log;
     private final Set<Flow> tombstones = new ObjectLinkedOpenHashSet<>();
+    private long tombstoneWeight;
 
     public RequestEditor(BoundaryTopology topology, FlowTable flows, Counters counters, FlowLog log) {
         this.topology = topology;
@@ -35,7 +37,7 @@ public final class RequestEditor {
         flows.addFlow(flow);
         flows.groups.updateMembership(flow);
         if (flow.state == FlowState.DELETED) {
-            tombstones.add(flow);
+            addTombstone(flow);
         }
         if (flow.changedAtMs == 0 && (flow.state == FlowState.DELETED || flow.sequence != 0)) {
             log.publishFlow(flow);
@@ -115,9 +117,15 @@ public final class RequestEditor {
         log.publishHealth(flow, null);
         log.publishState(flow, FlowState.DELETED, null);
         if (flow.isVisible()) {
-            tombstones.add(flow);
+            addTombstone(flow);
         } else {
             purgeFlow(flow);
+        }
+    }
+
+    private void addTombstone(Flow flow) {
+        if (tombstones.add(flow)) {
+            tombstoneWeight += FlowWeights.computeWeight(flow.getSpec());
         }
     }
 
@@ -126,7 +134,7 @@ public final class RequestEditor {
         int maxCount = Math.min(MAX_TOMBSTONE_COUNT, flows.getMaxFlowCount());
         while (!tombstones.isEmpty()) {
             Flow oldest = tombstones.iterator().next();
-            boolean isExpired = tombstones.size() > maxCount || nowMs - oldest.changedAtMs > TOMBSTONE_LIFETIME_MS;
+            boolean isExpired = tombstoneWeight > maxCount || nowMs - oldest.changedAtMs > TOMBSTONE_LIFETIME_MS;
             if (oldest.isUnpublished || !isExpired) {
                 return;
             }
@@ -137,7 +145,9 @@ public final class RequestEditor {
     }
 
     private void purgeFlow(Flow flow) {
-        tombstones.remove(flow);
+        if (tombstones.remove(flow)) {
+            tombstoneWeight -= FlowWeights.computeWeight(flow.getSpec());
+        }
         flows.removeFlow(flow);
         log.markDirty(flow);
     }
