@@ -11,6 +11,7 @@ import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.MessageProtocol;
 import io.bulkhead.transport.PeerLimits;
+import io.bulkhead.transport.RedundantPeers;
 import io.bulkhead.transport.Role;
 import io.bulkhead.transport.Transport;
 import java.io.IOException;
@@ -97,7 +98,8 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
                 peer -> peer.isControllerOf(Identity.PARENT_GROUP),
                 credentials.getIdentity().role() == Role.CONTROLLER ? LIMITS_AT_CHILD : LIMITS_AT_GATEWAY,
                 executor,
-                decorator.apply(client));
+                decorator.apply(client),
+                new RedundantPeers());
         for (Address address : replicas) {
             transport.connect(address, replicaProtocol);
         }

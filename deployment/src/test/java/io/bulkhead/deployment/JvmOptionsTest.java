@@ -24,4 +24,11 @@ class JvmOptionsTest {
         assertThat(JvmOptions.DOMAIN.getOptionsForSharedMachine(123, 32, 64 * GIB))
                 .isEqualTo(JvmOptions.DOMAIN.getOptions());
     }
+
+    @Test
+    void startsTheParentOfASmallMachineWithAHeapThatNeedNotGrow() {
+        assertThat(JvmOptions.PARENT.getOptionsForSharedMachine(46, 4, 32 * GIB))
+                .contains("-Xms1g");
+        assertThat(JvmOptions.PARENT.getOptionsForSharedMachine(46, 4, 8 * GIB)).contains("-Xms96m");
+    }
 }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Sends empty frames, and fails the channel when the peer has been silent for several intervals.
  *
  * <p>Unlike Netty's IdleStateHandler it counts ticks, not elapsed time, so a pause of this process is not attributed to the
- * peer. A late tick counts for less, because a peer on an overloaded machine is probably late too.
+ * peer. A late tick counts for less, because a peer on an overloaded machine is probably late too. So does a tick in which a
+ * redundant connection was heard: the network works then, and closing would turn a late peer into a lost one.
  */
 final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
     /** Detects a silent peer in 2 to 2.5 s. */
@@ -28,6 +29,7 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
     private static final long MAX_PUNCTUAL_DELAY_MS = 20;
     private static final double LATE_TICK_WEIGHT = 0.125;
 
+    private final @Nullable RedundantPeers redundantPeers;
     private @Nullable Future<?> timer;
     private long intervalMs;
     private long lastTickNs;
@@ -35,6 +37,10 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
     private boolean hasSentSinceTick;
     private boolean isPauseTimerPending;
     private final AtomicLong receiveCount = new AtomicLong();
+
+    HeartbeatHandler(@Nullable RedundantPeers redundantPeers) {
+        this.redundantPeers = redundantPeers;
+    }
 
     /** Starts the heartbeats, or changes their interval. Must be called on the channel's thread. */
     void setInterval(Channel channel, long newIntervalMs) {
@@ -82,6 +88,9 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object bytes) {
         silentTicks = 0;
         receiveCount.incrementAndGet();
+        if (redundantPeers != null) {
+            redundantPeers.recordReceipt(System.nanoTime());
+        }
         context.fireChannelRead(bytes);
     }
 
@@ -101,7 +110,10 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
         long nowNs = System.nanoTime();
         if (channel.config().isAutoRead()) {
             long delayMs = TimeUnit.NANOSECONDS.toMillis(nowNs - lastTickNs) - intervalMs;
-            silentTicks += delayMs > MAX_PUNCTUAL_DELAY_MS ? LATE_TICK_WEIGHT : 1;
+            boolean isMasked = redundantPeers != null
+                    && silentTicks >= 2
+                    && redundantPeers.hasReceiptSince(nowNs - TimeUnit.MILLISECONDS.toNanos(2 * intervalMs));
+            silentTicks += isMasked || delayMs > MAX_PUNCTUAL_DELAY_MS ? LATE_TICK_WEIGHT : 1;
         }
         lastTickNs = nowNs;
         if (silentTicks > MAX_SILENT_TICKS) {
