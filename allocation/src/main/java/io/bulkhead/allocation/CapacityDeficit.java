@@ -3,9 +3,11 @@ package io.bulkhead.allocation;
 import io.bulkhead.allocation.Findings.SrlgConflict;
 import io.bulkhead.allocation.Negotiation.Options;
 import io.bulkhead.model.Refusal;
+import io.bulkhead.routing.BoundaryTopology;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,11 @@ public final class CapacityDeficit {
     /** Returns whether the flow lacked capacity inside {@code domain}. */
     public boolean hasDomain(int domain) {
         return fullDomains.get(domain);
+    }
+
+    /** Returns the domains in which, or at an exit of which, the flow lacked capacity. */
+    public IntStream listDomains(BoundaryTopology topology) {
+        return IntStream.concat(fullDomains.stream(), cut.listDirectedLinks().map(topology::getFromDomain));
     }
 
     /** Returns whether it has a direction of the boundary link {@code link}. */

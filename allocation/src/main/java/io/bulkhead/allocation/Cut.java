@@ -66,8 +66,12 @@ public final class Cut {
         return conditionsOffset > 0;
     }
 
+    IntStream listDirectedLinks() {
+        return IntStream.range(0, conditionsOffset / 3).map(index -> (int) values[3 * index]);
+    }
+
     boolean hasDirectedLink(int directedLink) {
-        return IntStream.range(0, conditionsOffset / 3).anyMatch(index -> values[3 * index] == directedLink);
+        return listDirectedLinks().anyMatch(link -> link == directedLink);
     }
 
     /** Tests every condition, and every link against {@code residualsKbps}. Returns whether any has lapsed. */

@@ -43,11 +43,6 @@ public final class Negotiation implements RoundSearch {
                 BitSet avoidedLinks) {
             this(heldPaths, survivor, singlePath, avoidedDomains, avoidedLinks, false);
         }
-
-        public Options with(List<PathRecord> otherHeldPaths, BitSet otherAvoidedDomains) {
-            return new Options(
-                    otherHeldPaths, survivor, singlePath, otherAvoidedDomains, avoidedLinks, keepsReservations);
-        }
     }
 
     private final FlowSpec spec;

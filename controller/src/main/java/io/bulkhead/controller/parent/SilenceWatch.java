@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the children that keep their sessions and send nothing, so that their flows need not find that out one by one. A
- * silence counts only as far as nearly all children have acknowledged later commands. So neither a backlog of the parent nor an
+ * silence counts on the children's clock, and only as far as nearly all of them have acknowledged later commands. So neither a backlog of the parent nor an
  * overload of many children causes one.
  */
 final class SilenceWatch {
@@ -75,7 +75,8 @@ final class SilenceWatch {
             watch.graceEndNs = nowNs + GRACE_LIFETIME_NS;
         }
         watch.quietSinceNs = quietSinceNs;
-        watch.silenceNs = referenceNs - quietSinceNs;
+        watch.silenceNs = context.deadlines().getWaitNs(quietSinceNs)
+                - context.deadlines().getWaitNs(referenceNs);
         return Responsiveness.classify(watch.silenceNs - (nowNs < watch.graceEndNs ? watch.graceNs : 0), deadlineNs);
     }
 

@@ -100,10 +100,10 @@ final class Acknowledgements {
 
     void advance(ParentSession session, long nowNs) {
         for (Pending pending = queue.peek(); pending != null; pending = queue.peek()) {
-            long waitNs = context.deadlines().getWaitNs(pending.receivedNs);
-            pending.waits.values().removeIf(wait -> abandonWait(wait, waitNs > getTimeoutNs(wait.child()), nowNs));
+            long receivedNs = pending.receivedNs;
+            pending.waits.values().removeIf(wait -> abandonWait(wait, receivedNs, nowNs));
             if (!pending.isLogged || !pending.waits.isEmpty()) {
-                if (waitNs > getSlowLagNs()) {
+                if (context.deadlines().getWaitNs(receivedNs) > getSlowLagNs()) {
                     acknowledgePartly(nowNs);
                 }
                 return;
@@ -136,11 +136,13 @@ final class Acknowledgements {
     }
 
     /** Returns whether the wait has ended without an acknowledgement. */
-    private boolean abandonWait(Wait wait, boolean isOverdue, long nowNs) {
+    private boolean abandonWait(Wait wait, long startNs, long nowNs) {
+        long timeoutNs = getTimeoutNs(wait.child());
+        boolean isOverdue = context.deadlines().getWaitNs(startNs) > timeoutNs;
         if (!isOverdue && wait.child().getSession() == wait.session()) {
             return false;
         }
-        if (isOverdue) {
+        if (context.deadlines().getIdleNs(wait.child(), startNs) > timeoutNs) {
             context.trust().markSlow(wait.child().number, nowNs);
         }
         wait.routes().forEach(route -> reportUnconfirmed(route, wait.child()));

@@ -427,8 +427,12 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
         }
         for (int domain :
                 IntStream.range(0, sessions.length).filter(demand::awaitsDomain).toArray()) {
-            if (waitNs > getTimeoutNs(request, domain)) {
-                context.trust().markSlow(domain, nowNs);
+            Child child = context.children().getChild(domain);
+            long timeoutNs = getTimeoutNs(request, domain);
+            if (waitNs > timeoutNs) {
+                if (context.deadlines().getIdleNs(child, demand.getRoundStartNs()) > timeoutNs) {
+                    context.trust().markSlow(domain, nowNs);
+                }
                 timedOutDomains.set(domain);
                 dropDomain(demand, domain);
             } else if (hasTotalLimit
@@ -473,14 +477,17 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
             stopRequest(demand.request);
             submitRequest(demand.request);
         } else if (step instanceof Step.Answered answered) {
-            sendAnswer(demand, answered);
+            sendAnswer(demand, answered, nowNs);
         }
     }
 
-    private void sendAnswer(RequestDemand demand, Step.Answered answered) {
+    private void sendAnswer(RequestDemand demand, Step.Answered answered, long nowNs) {
         Request request = demand.request;
 
         removeRequest(request);
+        if (answered.legs().isEmpty() && answered.answer().getCorrection().getCapacityLimited() && !demand.isDryRun()) {
+            context.children().getAll().forEach(child -> child.recordShortage(demand.getRank(), nowNs));
+        }
         LegAnswer.Builder answer = demand
                 .getNegotiation()
                 .addConditions(answered.answer(), cut -> addCondition(cut, demand.topologyVersion))

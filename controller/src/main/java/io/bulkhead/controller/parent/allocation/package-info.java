@@ -10,7 +10,7 @@
  * displaced here. A demand that has all its legs is granted unless more urgent, unresolved demands exceed the free
  * bandwidth beside one of its holds. That wait is bounded by a deadline, and so is the time for which one demand delays
  * others. A demand keeps one account for each child, of its late answers, repeated rounds and revoked holds, so a liar
- * has one deadline however it combines its delays. {@code revocation.pml} checks the rules with Spin.
+ * has one deadline however it combines its delays. The wait for a grant is no part of that account. {@code revocation.pml} checks the rules with Spin.
  *
  * <p>A refusal keeps what its search met: full boundary links, and the children's corrections with the conditions that
  * they test. When one lapses, the search is repeated locally, and only a candidate starts a new negotiation. Refusals

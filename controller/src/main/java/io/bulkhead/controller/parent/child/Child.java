@@ -11,6 +11,7 @@ import io.bulkhead.protocol.MemberStatus;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.Ranks;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class Child {
     private boolean hasRejectedLog;
     private long sessionLostNs;
     private long lastFlowStatusNs;
+    private long shortageNs = Long.MIN_VALUE;
     private long maxHeapBytes;
     private long activationDelayNs;
     private long activationDelayedNs;
@@ -152,6 +154,15 @@ public final class Child {
 
     public void setLastFlowStatusNs(long lastFlowStatusNs) {
         this.lastFlowStatusNs = lastFlowStatusNs;
+    }
+
+    /** A demand of {@code rank} has been refused for capacity in this child, or at its exits. Retries had been refused before. */
+    public void recordShortage(int rank, long nowNs) {
+        shortageNs = rank < Ranks.FIRST_BACKGROUND ? nowNs : shortageNs;
+    }
+
+    public boolean hasShortageSince(long sinceNs) {
+        return shortageNs >= sinceNs;
     }
 
     /** Returns how many flows may start in the child, by the heap that its last Hello named. */

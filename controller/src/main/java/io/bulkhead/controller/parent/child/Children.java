@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.child;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.ArrayList;
@@ -12,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The children, by domain number. */
 public final class Children {
+    /** Where all switches stall, a packet waits at several in each domain, and a read at only one. */
+    private static final int STALLS_PER_DOMAIN = 2;
+
+    private long sharedStallNs;
     private final @Nullable Child[] childrenByNumber;
     private final List<Child> children = new ArrayList<>();
     /** See {@link Deadlines#getWaitNs}. */
@@ -57,5 +62,15 @@ public final class Children {
 
     public Child getSource(Flow flow) {
         return getChild(flow.source.getDomain());
+    }
+
+    /** Sets for how long the switches of most children have recently stalled, which a minority cannot raise. */
+    public void setSharedStallNs(long stallNs) {
+        sharedStallNs = stallNs;
+    }
+
+    /** Returns the time that those stalls may add to a packet on {@code route}. */
+    public long getQueueingNs(Route route) {
+        return sharedStallNs * STALLS_PER_DOMAIN * route.domains.length;
     }
 }

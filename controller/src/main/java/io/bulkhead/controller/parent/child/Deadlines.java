@@ -61,16 +61,34 @@ public final class Deadlines {
     }
 
     /**
-     * As {@link #getWaitNs}, for a child to which a flow has no alternative, such as that of an endpoint. While a domain has yet to reach the commands of
-     * {@code startNs}, only its silence counts: a second attempt would queue behind the same backlog. The limit of a session's lag
-     * bounds that wait. A region is excluded, since it answers for a late domain of its own.
+     * As {@link #getWaitNs}, for a child to which a flow has no alternative, such as that of an endpoint. A second attempt would queue
+     * behind the same backlog, so a domain has only its {@link #getIdleNs}. A region answers for a late domain of its own.
      */
     public long getEndpointWaitNs(Child child, long startNs) {
+        return child.isRegion ? getWaitNs(startNs) : getIdleNs(child, startNs);
+    }
+
+    /**
+     * Returns the part of {@link #getWaitNs} that no backlog of the child explains. Only this counts against it for other flows. While it has
+     * yet to reach the commands of {@code startNs}, that is its silence, and the limit of a session's lag bounds the wait. A region answers
+     * Reserves in the order of rank, so any reply shows that it works.
+     */
+    public long getIdleNs(Child child, long startNs) {
         Session session = child.getSession();
-        if (session == null || child.isRegion || session.getLastAppliedNs() >= startNs) {
+        if (session == null) {
             return getWaitNs(startNs);
+        } else if (session.getLastAppliedNs() < startNs) {
+            return getWaitNs(Math.max(startNs, session.getHeardNs()));
         }
-        return getWaitNs(Math.max(startNs, session.getHeardNs()));
+        return getWaitNs(child.isRegion ? Math.max(startNs, session.getRepliedNs()) : startNs);
+    }
+
+    /** Returns whether the child owes an acknowledgement, and has sent nothing for a deadline, or only reports for three. */
+    public boolean isStalled(Child child, long nowNs) {
+        Session session = child.getSession();
+        return session != null
+                && (getWaitNs(session.getQuietSinceNs(nowNs)) > deadlineNs
+                        || getWaitNs(child.getSilentSinceNs(nowNs)) > 3 * deadlineNs);
     }
 
     /** As {@link #getWaitNs}, less the time that most children need for an answer. */

@@ -152,6 +152,10 @@ public final class ReserveRounds {
 
     /** Returns false if {@code replies} is malformed. */
     public boolean onReplies(int domain, ReplyBatch replies) {
+        Session session = children.findSession(domain);
+        if (session != null) {
+            session.recordReply(environment.getTimeNs());
+        }
         return ReplyReader.readReplies(replies, (answer, requestId) -> onReply(domain, requestId, answer));
     }
 

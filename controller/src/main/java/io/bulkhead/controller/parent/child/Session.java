@@ -67,6 +67,7 @@ public final class Session {
     private long progressNs;
     private long lastAppliedNs;
     private long heardNs;
+    private long repliedNs;
 
     public Session(Connection<ParentMessage> connection, long childTerm, long welcomedNs, long nowNs) {
         recentSendTimesNs.enqueue(welcomedNs);
@@ -76,6 +77,7 @@ public final class Session {
         lastSentNs = nowNs;
         lastAppliedNs = welcomedNs;
         heardNs = nowNs;
+        repliedNs = nowNs;
     }
 
     /** Returns the Commands that the end of this step sends. */
@@ -147,6 +149,15 @@ public final class Session {
 
     long getHeardNs() {
         return heardNs;
+    }
+
+    void recordReply(long nowNs) {
+        repliedNs = nowNs;
+    }
+
+    /** Returns when the child last answered any Reserve. */
+    long getRepliedNs() {
+        return repliedNs;
     }
 
     /** Returns since when the child has owed an acknowledgement and has sent nothing, or {@code nowNs}. */

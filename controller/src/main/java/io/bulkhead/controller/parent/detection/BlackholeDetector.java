@@ -267,12 +267,14 @@ final class BlackholeDetector implements RouteChecks.Listener {
         }
     }
 
+    /** A route that is still being prepared has no flow to move, and its first probe will be later evidence than these losses. */
     private void evacuateDomain(int domain, TransitDelivery survey, FaultHypotheses hypotheses) {
         if (survey.losses.size() > 1 + survey.evacuatedLossCount * 3 / 2) {
             survey.evacuatedLossCount = survey.losses.size();
             impairTransitRoutes(
                     domain,
-                    (route, index) -> hypotheses.implicatesRoute(route.domains)
+                    (route, index) -> (route.isVerified() || route.isDormant())
+                            && hypotheses.implicatesRoute(route.domains)
                             && !survey.isPresumedToDeliver(route)
                             && !survey.hasDeliveringLeg(route, index));
         }

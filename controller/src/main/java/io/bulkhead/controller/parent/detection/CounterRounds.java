@@ -77,7 +77,6 @@ final class CounterRounds {
     private final long firstRound;
     private long round;
     private long timestampNs = NEVER_NS;
-    private long sharedStallNs;
     private boolean hasRequests;
     private boolean hasPeriodicRequests;
     private boolean isSweepRequested;
@@ -226,9 +225,8 @@ final class CounterRounds {
         return Math.max(0, latenessNs - ParentSession.BACKGROUND_REPORT_INTERVAL_NS);
     }
 
-    /** Returns for how long the switches of most children have recently stalled, which a minority cannot raise. */
-    long getSharedStallNs() {
-        return sharedStallNs;
+    long getQueueingNs(Route route) {
+        return children.getQueueingNs(route);
     }
 
     void measureSharedStall(long nowNs) {
@@ -237,7 +235,8 @@ final class CounterRounds {
                 .mapToLong(state -> state.getPeakDelayNs(nowNs))
                 .sorted()
                 .toArray();
-        sharedStallNs = delaysNs.length < 2 ? 0 : Math.max(0, delaysNs[(delaysNs.length - 1) / 2] - PROMPT_ANSWER_NS);
+        children.setSharedStallNs(
+                delaysNs.length < 2 ? 0 : Math.max(0, delaysNs[(delaysNs.length - 1) / 2] - PROMPT_ANSWER_NS));
     }
 
     /**

@@ -41,9 +41,6 @@ final class RouteCheck {
 
     private static final long PARENT_PROBE_FLIGHT_NS = 1_000 * Timing.MS;
 
-    /** Where all switches stall, a packet waits at several in each domain, and a read at only one. */
-    private static final int STALLS_PER_DOMAIN = 2;
-
     private enum Phase {
         IDLE,
         PASSIVE,
@@ -210,7 +207,7 @@ final class RouteCheck {
         absentObservers.andNot(answeredObservers);
         answeredObservers.clear();
         hasMissingPackets = false;
-        meter.setMaxDelayNs(getMaxDelayNs(), rounds.getSharedStallNs() * STALLS_PER_DOMAIN * route.domains.length);
+        meter.setMaxDelayNs(getMaxDelayNs(), rounds.getQueueingNs(route));
         // A region cannot probe a route that starts outside it.
         boolean canProbe = children.findSession(route.getSourceDomain()) != null;
         if (canProbe && route.isInherited && route.isImpairedForAllPaths()) {

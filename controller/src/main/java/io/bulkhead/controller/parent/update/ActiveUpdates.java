@@ -97,11 +97,18 @@ final class ActiveUpdates {
 
     /** Cancels an update that a fault has overtaken, and starts another: at once the first time, after a long wait, or around a further domain. */
     void restartUpdate(Update update, long nowNs) {
+        restartUpdate(update, false, nowNs);
+    }
+
+    private void restartUpdate(Update update, boolean isImmediate, long nowNs) {
         cancelUpdate(update);
         FlowTask task = FlowTask.of(update.flow);
         boolean wasDelayedInTransit =
                 task.history != null && nowNs - update.startNs >= context.settings.deadlineNs() / 2;
-        if (task.failedUpdateCount++ > 0 && !wasDelayedInTransit && !update.hasPenalizedFurtherDomain()) {
+        if (task.failedUpdateCount++ > 0
+                && !isImmediate
+                && !wasDelayedInTransit
+                && !update.hasPenalizedFurtherDomain()) {
             pauseFlow(update.flow, nowNs);
         }
         context.schedule.scheduleFlow(update.flow);
@@ -130,16 +137,36 @@ final class ActiveUpdates {
                 : update.findOutstandingDomain(domain -> true);
     }
 
-    /** Restarts an update that the word or the absence of {@code child} has ended, and charges the lost time to it or its domains. */
+    /** Makes {@code domain} a last resort for all flows, if it has done no work for {@code minPenalty} of the update's present wait. */
+    void markIfIdle(Update update, int domain, int minPenalty, long nowNs) {
+        long idleNs = context.parent.deadlines().getIdleNs(context.children.getChild(domain), update.getRoundStartNs());
+        if (convertToPenalty(idleNs) >= minPenalty) {
+            context.parent.trust().markSlow(domain, nowNs);
+        }
+    }
+
+    /**
+     * Restarts an update that the word or the absence of {@code child} has ended. It or its domains are charged the rounds that must be repeated, and not
+     * the time in the parent's queues: an honest child ends a hold for a more urgent flow.
+     */
     void interruptUpdate(Update update, int child, long nowNs) {
         boolean isLocated = update.locatedDomains.length > 0
                 && context.parent.topology().getOwner(update.locatedDomains[0]) == child;
+        int roundsPenalty = convertToPenalty(update.demand.getTotalChargeNs()
+                + (update.isWaiting() ? context.parent.deadlines().getExcessWaitNs(update.getRoundStartNs()) : 0));
         for (int domain : isLocated ? update.locatedDomains : new int[] {child}) {
-            int lostPenalty = computeFailurePenalty(domain, nowNs - update.startNs, nowNs);
-            int chargedPenalty = Math.min(update.getPenalty(child), FailureHistory.DEADLINE_PENALTY);
-            FailureHistory.recordInterruption(update.flow, domain, Math.max(lostPenalty, chargedPenalty), nowNs);
+            int agePenalty = context.faultScores.isImplicated(domain, nowNs)
+                    ? computeFailurePenalty(domain, nowNs - update.startNs, nowNs)
+                    : 0;
+            FailureHistory.recordInterruption(update.flow, domain, Math.max(roundsPenalty, agePenalty), nowNs);
         }
-        restartUpdate(update, nowNs);
+        FailureHistory history = update.task.history;
+        if (history != null) {
+            history.grantWaitsNs.put(child, update.demand.getGrantWaitNs(child));
+        }
+        int penalty = FailureHistory.getPenalty(update.flow, child);
+        // The penalty bounds the restarts without a pause.
+        restartUpdate(update, penalty > 0 && penalty < FailureHistory.LAST_RESORT_PENALTY, nowNs);
     }
 
     /** Returns the part of a wait, which ends now, that congestion does not explain, in the unit of {@link FailureHistory}. */

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Searches for paths around the late domains of an update, while that goes on. The search holds nothing. Only one that
@@ -31,7 +32,10 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
         /** The domains that have not answered this search in time. */
         final BitSet silentDomains = new BitSet(0);
 
-        Search(Update update, long key) {
+        /** It admits every other last resort, and one path suffices for a flow that has none. */
+        final boolean isExhaustive;
+
+        Search(Update update, long key, boolean isExhaustive) {
             super(
                     key,
                     update.spec.getBidirectional() ? key + 1 : 0,
@@ -40,6 +44,7 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
                     update.flow.source.getDomain(),
                     update.flow.destination.getDomain());
             this.update = update;
+            this.isExhaustive = isExhaustive;
         }
 
         @Override
@@ -59,11 +64,14 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
 
     private final EngineContext context;
     private final ActiveUpdates updates;
+    private final ObjIntConsumer<Update> neededDomainListener;
     private final Allocator<Search> allocator;
     private final List<Search> searches = new ArrayList<>();
     private long nextKey = FIRST_KEY;
 
-    Alternatives(EngineContext context, ActiveUpdates updates) {
+    /** {@code neededDomainListener} takes an update whose flow has no paths without a domain, and that domain. */
+    Alternatives(EngineContext context, ActiveUpdates updates, ObjIntConsumer<Update> neededDomainListener) {
+        this.neededDomainListener = neededDomainListener;
         this.context = context;
         this.updates = updates;
         allocator = new Allocator<>(context.parent, context.parent.ledger(), this);
@@ -71,7 +79,20 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
 
     /** {@code lateDomains} are transit children of the update. */
     void beginSearch(Update update, BitSet lateDomains) {
-        Search search = new Search(update, nextKey += 2);
+        beginSearch(update, lateDomains, false);
+    }
+
+    /** Finds out whether the flow can do without the transit child {@code domain}, which has used up its deadline. */
+    void beginExhaustiveSearch(Update update, int domain, long nowNs) {
+        update.overdueDomain = domain;
+        update.overdueSearchNs = nowNs;
+        BitSet domains = new BitSet();
+        domains.set(domain);
+        beginSearch(update, domains, true);
+    }
+
+    private void beginSearch(Update update, BitSet lateDomains, boolean isExhaustive) {
+        Search search = new Search(update, nextKey += 2, isExhaustive);
         search.avoidedSets.add(lateDomains);
         for (int domain : lateDomains.cardinality() > 1 ? lateDomains.stream().toArray() : new int[0]) {
             BitSet single = new BitSet();
@@ -86,7 +107,9 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
     private void beginNegotiation(Search search) {
         Update update = search.update;
         Negotiation.Options options = Objects.requireNonNull(update.options);
-        BitSet avoided = (BitSet) options.avoidedDomains().clone();
+        BitSet avoided = search.isExhaustive
+                ? findUselessDomains(update)
+                : (BitSet) options.avoidedDomains().clone();
         avoided.or(search.avoidedSets.get(0));
         avoided.or(search.silentDomains);
         List<PathRecord> heldPaths = new ArrayList<>(options.heldPaths());
@@ -99,8 +122,26 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
                 search,
                 new Negotiation(
                         update.getSearchedSpec(),
-                        options.with(heldPaths, avoided),
+                        new Negotiation.Options(
+                                heldPaths,
+                                options.survivor(),
+                                options.singlePath() || (search.isExhaustive && update.flow.lacksUsablePath()),
+                                avoided,
+                                options.avoidedLinks(),
+                                options.keepsReservations()),
                         GroupMembers.selectRelatedPaths(update)));
+    }
+
+    /** A flow does not return to a domain that has used up a deadline, for one that is overdue for the first time. */
+    private BitSet findUselessDomains(Update update) {
+        BitSet domains = update.exclusions.copyExcludedDomains();
+        if (FailureHistory.getPenalty(update.flow, update.overdueDomain) == 0) {
+            FailureHistory.listPenalizedDomains(update.flow)
+                    .filter(domain -> !context.parent.topology().isMember(domain)
+                            && FailureHistory.getPenalty(update.flow, domain) >= FailureHistory.DEADLINE_PENALTY)
+                    .forEach(domains::set);
+        }
+        return domains;
     }
 
     /** Each domain has a quarter of a deadline for a round, since the flow has had a whole one already. */
@@ -152,11 +193,12 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
                             domain,
                             Math.max(FailureHistory.LAST_RESORT_PENALTY, update.getPenalty(domain)),
                             nowNs));
+            if (search.isExhaustive) {
+                FailureHistory.exhaustDeadline(update.flow, update.overdueDomain, nowNs);
+            }
             int stalling = updates.findStallingDomain(update, nowNs);
-            if (stalling >= 0
-                    && search.silentDomains.get(stalling)
-                    && updates.computePenalty(nowNs - update.getRoundStartNs()) >= LATE_REGION_PENALTY) {
-                context.parent.trust().markSlow(stalling, nowNs);
+            if (stalling >= 0 && search.silentDomains.get(stalling)) {
+                updates.markIfIdle(update, stalling, LATE_REGION_PENALTY, nowNs);
             }
             context.schedule.invalidateFlow(update.flow);
         } else if (step instanceof Step.Invalid invalid) {
@@ -169,7 +211,16 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
             // Until they are paths, the update's own holds cannot be credited, and may be what the search lacked.
             boolean mayLackOwnHolds =
                     update.isNegotiating() && step instanceof Step.Refused refused && refused.capacityLimited();
-            update.alternative = mayLackOwnHolds ? Update.Alternative.UNKNOWN : Update.Alternative.NONE;
+            boolean hasOmittedPaths = search.isExhaustive
+                    && (!search.silentDomains.isEmpty()
+                            || update.exclusions.avoidsLinksOrMembers()
+                            || GroupMembers.mayIgnoreSrlgs(update));
+            update.alternative =
+                    mayLackOwnHolds || hasOmittedPaths ? Update.Alternative.UNKNOWN : Update.Alternative.NONE;
+            if (search.isExhaustive && update.alternative == Update.Alternative.NONE) {
+                update.neededDomain = update.overdueDomain;
+                neededDomainListener.accept(update, update.neededDomain);
+            }
         }
     }
 }

@@ -338,6 +338,28 @@ final class ExclusionPolicy {
         return hasSuspect() && level >= suspectLevelCount ? suspects[0] : -1;
     }
 
+    /** Returns whether an earlier search has shown that the flow has no paths without {@code child}. */
+    boolean needsChild(int child) {
+        int suspect = findUnavoidableSuspect();
+        return (suspect >= 0 && topology.getOwner(suspect) == child)
+                || levels.subList(0, level).stream()
+                        .anyMatch(failed -> failed.domains().cardinality() == 1
+                                && failed.domains().get(child));
+    }
+
+    /** Returns whether the present search avoids any last resort that is not a whole child. */
+    boolean avoidsLinksOrMembers() {
+        return avoidsFaultyLinks()
+                || !suspectLinks.isEmpty()
+                || !suspectPortsByRegion.isEmpty()
+                || levels.get(level).domains().length() > topology.getDomainCount();
+    }
+
+    /** Returns the children that no search may use for transit. */
+    BitSet copyExcludedDomains() {
+        return excludedDomains.get(0, topology.getDomainCount());
+    }
+
     /** Returns the domains that may have caused the flow's faults if it needs each of them, and otherwise none. */
     int[] listUnavoidableFaults() {
         return level >= suspectLevelCount ? faults : IntArrays.EMPTY_ARRAY;

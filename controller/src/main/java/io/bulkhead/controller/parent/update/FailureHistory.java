@@ -47,6 +47,9 @@ final class FailureHistory {
     private final Int2ObjectMap<Penalty> penalties = new Int2ObjectArrayMap<>(2);
     private final Int2LongMap linkFailureTimesNs = new Int2LongArrayMap();
 
+    /** By domain: the waits for a grant on its word, in updates that it then ended. It gets no second such wait. */
+    final Int2LongMap grantWaitsNs = new Int2LongArrayMap();
+
     /** In a region: until when the group above has to take the flow around {@link #escalatedDomains}. */
     long escalatedUntilNs = Long.MIN_VALUE;
 
@@ -74,6 +77,11 @@ final class FailureHistory {
     /** Charges a whole deadline: the domain missed one, or may have lost packets. */
     static void penalizeDomain(Flow flow, int domain, long nowNs) {
         addPenalty(flow, domain, DEADLINE_PENALTY, true, nowNs);
+    }
+
+    /** Charges what the domain has left of one deadline. */
+    static void exhaustDeadline(Flow flow, int domain, long nowNs) {
+        addPenalty(flow, domain, Math.max(1, DEADLINE_PENALTY - getPenalty(flow, domain)), true, nowNs);
     }
 
     /** Charges the rest of the deadline, of which the last attempt has cost {@code penalty}. */

@@ -108,6 +108,7 @@ public final class RouteVerifier<T> {
             }
             boolean isOverdue = waitNs > getMinTimeoutNs()
                     && waitNs > computeTimeoutNs(verification.route)
+                    && nowNs - verification.startNs > parent.children().getQueueingNs(verification.route)
                     && isMissing(verification);
             if (nowNs < verification.nextProbeNs && !isOverdue) {
                 continue;

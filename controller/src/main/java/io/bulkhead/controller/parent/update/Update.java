@@ -106,6 +106,14 @@ final class Update {
 
     Alternative alternative = Alternative.NOT_SOUGHT;
 
+    /** The transit child that has used up its deadline, or -1, and when the latest search around it began. */
+    int overdueDomain = -1;
+
+    long overdueSearchNs;
+
+    /** The overdue child without which the flow has been found to have no path, or -1. */
+    int neededDomain = -1;
+
     /** The leaf numbers of the domains that have ended its latest hold in a region, by that region's word. */
     int[] locatedDomains = IntArrays.EMPTY_ARRAY;
 
@@ -146,6 +154,9 @@ final class Update {
         relief = task.relief == null ? Relief.NONE : task.relief;
         task.relief = null;
         exclusions = new ExclusionPolicy(context.parent, context.faultScores, flow, nowNs);
+        if (task.history != null) {
+            task.history.grantWaitsNs.forEach(demand::addGrantWait);
+        }
         deadlineNs = context.settings.deadlineNs();
         penalizedDomainCount = FailureHistory.countPenalizedDomains(flow);
     }
@@ -203,6 +214,11 @@ final class Update {
     /** Returns a domain whose answer or hops are awaited, and that satisfies {@code predicate}; or -1. */
     int findOutstandingDomain(IntPredicate predicate) {
         return hopRound == null ? demand.findOutstandingDomain(predicate) : hopRound.findOutstanding(predicate);
+    }
+
+    /** Returns whether it waits for a domain or a probe, and not for the parent itself. */
+    boolean isWaiting() {
+        return phase == Phase.VERIFYING || findOutstandingDomain(domain -> true) >= 0;
     }
 
     /** Returns the domains of its new paths. The caller must not change the result. */

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
 import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.RouteLeaves;
 import io.bulkhead.controller.parent.update.Update.Alternative;
 import io.bulkhead.model.FlowState;
@@ -9,7 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Charges the time of an update to its domains, and ends it when one has used up its deadline. */
+/** Charges the time of an update to its domains, and seeks other paths when one has used up its deadline. */
 final class UpdateTimeouts {
     final Alternatives alternatives;
 
@@ -25,7 +26,7 @@ final class UpdateTimeouts {
         this.refusals = refusals;
         topology = context.parent.topology();
         children = context.children;
-        alternatives = new Alternatives(context, updates);
+        alternatives = new Alternatives(context, updates, this::publishOverdueTransit);
     }
 
     /** Ends an update that {@code domain} has failed. The flow avoids a transit domain, and is refused for any other. */
@@ -59,11 +60,10 @@ final class UpdateTimeouts {
 
     /** Returns an upper bound of what one domain has cost the flow, with the present wait and the earlier attempts. */
     private int estimateMaxPenalty(Update update) {
-        boolean isWaiting =
-                update.getPhase() == Update.Phase.VERIFYING || update.findOutstandingDomain(domain -> true) >= 0;
         FailureHistory history = update.task.history;
         return update.getMaxPenalty()
-                + (isWaiting ? updates.convertToPenalty(getRoundWaitNs(update)) : 0)
+                + updates.convertToPenalty(update.demand.getMaxGrantWaitNs())
+                + (update.isWaiting() ? updates.convertToPenalty(getRoundWaitNs(update)) : 0)
                 + (history == null ? 0 : history.getMaxPenalty());
     }
 
@@ -75,16 +75,13 @@ final class UpdateTimeouts {
                 .forEach(update -> seekAlternative(update, nowNs));
         for (Update update : ActiveUpdates.filterUpdates(delayed, candidate -> findLateDomain(candidate, nowNs) >= 0)) {
             int domain = findLateDomain(update, nowNs);
-            if (getRoundWaitNs(update) > context.settings.deadlineNs()) {
-                context.parent.trust().markSlow(domain, nowNs);
+            if (update.getPhase() != Update.Phase.VERIFYING) {
+                updates.markIfIdle(update, domain, FailureHistory.DEADLINE_PENALTY, nowNs);
             }
-            if (hasSecondDeadline(update, domain) && update.getPenalty(domain) >= FailureHistory.LAST_RESORT_PENALTY) {
-                FailureHistory.penalizeDomain(update.flow, domain, nowNs);
-            }
-            penalizeDomain(update, domain, "does not answer in time", nowNs);
-            if (!update.flow.hasEndpointIn(domain)) {
-                // Without a pause, since the next attempt avoids the domain.
-                context.schedule.invalidateFlow(update.flow);
+            if (update.flow.hasEndpointIn(domain)) {
+                penalizeDomain(update, domain, "does not answer in time", nowNs);
+            } else {
+                handleOverdueTransit(update, domain, nowNs);
             }
         }
         ActiveUpdates.filterUpdates(delayed, update -> getRoundWaitNs(update) > refusals.getSilenceLimitNs())
@@ -105,6 +102,56 @@ final class UpdateTimeouts {
             // Without a pause, since a diverse flow can now get a single path.
             context.schedule.invalidateFlow(update.flow);
         }
+    }
+
+    /**
+     * The update goes on until paths without {@code domain} are found, and those are sought once in each deadline. While there are none,
+     * the flow shows as refused, and the domain has the timeout of an endpoint's.
+     */
+    private void handleOverdueTransit(Update update, int domain, long nowNs) {
+        boolean isNeeded = update.neededDomain == domain || update.exclusions.needsChild(domain);
+        boolean isSearched = update.overdueDomain == domain;
+        if (update.revision != update.flow.getRevision()
+                || getEndpointWaitNs(update, domain) > context.settings.endpointTimeoutNs()
+                || (isNeeded
+                        ? mayBlockOtherFlow(update, domain)
+                        : isSearched && update.alternative == Alternative.UNKNOWN)) {
+            if (hasSecondDeadline(update, domain) && update.getPenalty(domain) >= FailureHistory.LAST_RESORT_PENALTY) {
+                FailureHistory.penalizeDomain(update.flow, domain, nowNs);
+            }
+            penalizeDomain(update, domain, "does not answer in time", nowNs);
+            // Without a pause, since the next attempt avoids the domain.
+            context.schedule.invalidateFlow(update.flow);
+            return;
+        }
+        if (isNeeded) {
+            publishOverdueTransit(update, domain);
+        }
+        if (update.alternative != Alternative.SOUGHT
+                && (!isSearched
+                        || context.parent.deadlines().getWaitNs(update.overdueSearchNs)
+                                > context.settings.deadlineNs())) {
+            alternatives.beginExhaustiveSearch(update, domain, nowNs);
+        }
+    }
+
+    private void publishOverdueTransit(Update update, int domain) {
+        if (update.revision == update.flow.getRevision()) {
+            refusals.publishRefusal(
+                    update.flow, RefusalPolicy.createUnavailable(children.getChild(domain), "does not answer in time"));
+            context.window.releaseSlot(update.task);
+        }
+    }
+
+    /** Returns whether a flow that avoids {@code lateDomain} may lack the capacity or the disjoint path that the update holds. */
+    private boolean mayBlockOtherFlow(Update update, int lateDomain) {
+        Flow flow = update.flow;
+        return update.getDomains().stream()
+                        .anyMatch(domain -> domain != lateDomain
+                                && children.getChild(domain).hasShortageSince(update.startNs))
+                || (flow.getGroup() != null
+                        && flow.getGroup().getMembers().stream()
+                                .anyMatch(member -> !member.equals(flow) && !member.isCompliant()));
     }
 
     /** The client is told within two deadlines, and the update goes on waiting for the domain. */
@@ -129,11 +176,24 @@ final class UpdateTimeouts {
         update.getDomains().stream()
                 .filter(domain -> !update.flow.hasEndpointIn(domain) && !update.exclusions.isLastResort(domain))
                 .filter(domain -> update.getPenalty(domain) + computeWaitPenalty(update, domain, nowNs)
-                        >= Math.min(allowedPenalty, getFirstPenalty(update, domain)))
+                                >= Math.min(allowedPenalty, getFirstPenalty(update, domain))
+                        || isLateAfterGrantWait(update, domain, nowNs))
                 .forEach(lateDomains::set);
         if (!lateDomains.isEmpty()) {
             alternatives.beginSearch(update, lateDomains);
         }
+    }
+
+    /** A liar can have the grant wait on its word, and then stall. An honest domain is charged nothing unless other paths exist. */
+    private boolean isLateAfterGrantWait(Update update, int domain, long nowNs) {
+        long grantWaitNs = update.demand.getGrantWaitNs(domain);
+        boolean isAwaited = update.findOutstandingDomain(other -> other == domain) >= 0
+                || update.getPhase() == Update.Phase.VERIFYING;
+        return grantWaitNs > 0
+                && updates.convertToPenalty(grantWaitNs)
+                                + update.getPenalty(domain)
+                                + (isAwaited ? updates.computePenalty(nowNs - update.getRoundStartNs()) : 0)
+                        >= FailureHistory.DEADLINE_PENALTY;
     }
 
     /** A region has dropped its own late domains by then, and in return for the early search it may get a second deadline. */
@@ -208,7 +268,6 @@ final class UpdateTimeouts {
                     ? -1
                     : update.getDomains().stream()
                             .filter(domain -> !update.flow.hasEndpointIn(domain)
-                                    && hasTotalLimit(update, domain)
                                     && sumPenalties(update, domain) >= FailureHistory.LAST_RESORT_PENALTY
                                     && exceedsTotalLimit(update, domain, penalty))
                             .findFirst()
@@ -218,9 +277,7 @@ final class UpdateTimeouts {
             if (update.flow.hasEndpointIn(domain)) {
                 return getEndpointWaitNs(update, domain) > context.settings.endpointTimeoutNs();
             }
-            return hasTotalLimit(update, domain)
-                    ? waitNs > context.settings.deadlineNs() || exceedsTotalLimit(update, domain, penalty)
-                    : getEndpointWaitNs(update, domain) > context.settings.deadlineNs();
+            return waitNs > context.settings.deadlineNs() || exceedsTotalLimit(update, domain, penalty);
         });
     }
 
@@ -276,11 +333,5 @@ final class UpdateTimeouts {
                         FailureHistory.getPenalty(update.flow, domain),
                         FailureHistory.DEADLINE_PENALTY - FailureHistory.LAST_RESORT_PENALTY);
         return earlierPenalty + update.getPenalty(domain) + updates.convertToPenalty(delayNs);
-    }
-
-    /** A refused flow gains nothing by giving up a child that it needs, and a long negotiation would never finish. */
-    private boolean hasTotalLimit(Update update, int child) {
-        int suspect = update.exclusions.findUnavoidableSuspect();
-        return update.flow.getState() != FlowState.REFUSED || suspect < 0 || topology.getOwner(suspect) != child;
     }
 }

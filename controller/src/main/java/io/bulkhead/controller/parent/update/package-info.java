@@ -7,6 +7,9 @@
  * frees is really free before a later update commits. A failure stays in the log until its source has acknowledged it,
  * and a long path until it has drained.
  *
+ * <p>A transit domain's deadline starts a search for other paths, and only their existence ends the update. Otherwise the
+ * flow shows as refused, and the update goes on until another flow may lack what it holds.
+ *
  * <p>A failed route whose source domain has no controllers keeps its hops, and forwards again after a repair. It fails
  * only once a search lacks capacity while it is still broken. One log entry commits both directions of a bidirectional
  * flow, and a path that fails in one direction is taken from the other too.
