@@ -7,6 +7,7 @@
 **Cause.** The search credits a flow with its own reservation, but a frozen route got no command, and kept its whole rate.
 
 **Fix.** `HopReduction` lowers a frozen route's hops by each path that has left it, if the source's survey had that path or an update was credited with it. A path that only the old log has lowers nothing, since the hops may have lost it before the survey.
+That memory ends with the leader: a failover during the move left both reservations. So a hop is also limited to its known paths and its listed orphans, if their source is intact and has read every switch.
 
 **Cost.** None measured.
 
@@ -14,3 +15,5 @@
 
 **Rejected, by reasoning.** Without the credit, the takeover of an orphan on a full link would be refused. A floor at the listed orphans' bandwidth would let a liar keep both routes by inventing orphans.
 A logged reduction could return with a backup, and throttle later flows.
+
+**Open.** Both reservations stay if the parent's controller restarts during the move, while the source has an unread switch or has lost its requests.

@@ -63,6 +63,24 @@ class FrozenRouteTest {
         assertReservedOnce();
     }
 
+    /** The next leader has no record of the path that has left. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failoverBeforeTheReductionReservesNothingTwice(boolean hasRegions) {
+        start(hasRegions);
+        getParent().saveBackup();
+        putFlows();
+        restoreParent();
+        chain.putFlow(large.toBuilder(), 0);
+        chain.measureMsUntil(() -> hops.size() > 1 && chain.getRecord(large).getState() == FlowState.INSTALLED);
+        assertThat(hops.get(frozenLabel).getRateKbps()).isEqualTo(LARGE_KBPS + SMALL_KBPS);
+
+        getParent().injectFault(Group.Fault.KILL, SECOND_NS, true);
+        chain.runForMs(8_000);
+
+        assertReservedOnce();
+    }
+
     /** The logged path was gone before the survey, so the hop's rate does not include it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

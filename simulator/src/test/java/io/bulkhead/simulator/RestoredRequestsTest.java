@@ -199,6 +199,25 @@ class RestoredRequestsTest {
         assertRecovered();
     }
 
+    /** Its new path has the form of the stored request, and no store has the later one. */
+    @Test
+    void laterPathOfALocalFlowIsAnOrphanAfterItsDomainHasLostState() {
+        start(false);
+        FlowSpec stored = chain.putFlow(chain.createFlow("a", "a").setPriority(6), 500);
+        getParent().saveBackup();
+        chain.putFlow(stored.toBuilder().setBandwidthKbps(900), 500);
+        watchFlow(chain.putFlow(stored.toBuilder().setMaxLatencyUs(1_000), 500));
+        chain.cluster.getGroup("a").loseDisks(false, SECOND_NS);
+
+        restoreParent();
+
+        assertThat(chain.getRecord(stored).getRefusal().getReason()).isEqualTo(RefusalReason.ORPHAN);
+        new OrphanClient(chain).discardAllOrphans();
+        chain.runForMs(6_000);
+        assertInstalled(stored);
+        assertRecovered();
+    }
+
     private void start(boolean hasRegions) {
         chain = new ChainFixture(
                 Conditions.FAST, hasRegions ? Map.of("a", "west", "b", "west", "c", "east") : Map.of(), "200 a b c");

@@ -32,6 +32,18 @@ final class HopReduction {
         duplicatedKbps += path.isDuplicated ? path.bandwidthKbps : 0;
     }
 
+    /** Makes later paths count from {@code hop}, which was lowered for another reason. */
+    void rebaseHop(RetainedHops.Key key, Hop hop) {
+        originalHops.put(
+                key,
+                hop.toBuilder()
+                        .setRateKbps(hop.getRateKbps() + rateKbps)
+                        .setFlowRateKbps(hop.getFlowRateKbps() + rateKbps)
+                        .setFlowBurstKbit(hop.getFlowBurstKbit() + burstKbit)
+                        .setDuplicatedKbps(hop.getDuplicatedKbps() + duplicatedKbps)
+                        .build());
+    }
+
     /** Never raises {@code actual}, nor lowers it below {@code knownKbps}, the rate of the known paths that remain. */
     Hop reduceHop(RetainedHops.Key key, Hop actual, long knownKbps) {
         Hop original = originalHops.computeIfAbsent(key, unused -> actual);

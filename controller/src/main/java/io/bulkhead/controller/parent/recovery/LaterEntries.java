@@ -32,7 +32,8 @@ public final class LaterEntries {
                         .filter(path -> direction.findHeldPath(path.getVersion()) == null)
                         .anyMatch(path -> Path.isChildVersion(direction, path.getVersion())
                                 ? !mayHaveEarlierRequest(direction)
-                                        && contradictsRequest(entry, path, direction.getSpec())
+                                        && (counters.isFromBackup()
+                                                || contradictsRequest(entry, path, direction.getSpec()))
                                 : counters.isVersionAfterLog(path.getVersion()));
     }
 
@@ -52,7 +53,10 @@ public final class LaterEntries {
                         .anyMatch(revision -> revision != 0 && revision != direction.getRevision());
     }
 
-    /** A child's versions have no order, and it replaces paths without its parent. So only the entry's form shows a modification. */
+    /**
+     * A child's versions have no order, and it replaces paths without its parent. So in a log that may be intact, only the entry's
+     * form shows a modification.
+     */
     private static boolean contradictsRequest(SurveyedFlow entry, SurveyedPath path, FlowSpec spec) {
         return path.getBandwidthKbps() != spec.getBandwidthKbps()
                 || QueueClasses.fromPriority(entry.getRequest().getSpec().getPriority())

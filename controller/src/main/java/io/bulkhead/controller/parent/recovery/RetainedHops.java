@@ -1,11 +1,13 @@
 package io.bulkhead.controller.parent.recovery;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.protocol.Hop;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The surveyed hops that may carry paths which a group has lost: those of {@linkplain Route#isFrozen frozen} routes, and unknown
- * ones. Only a {@link HopReduction} changes such a hop, its whole rate stays in the ledger, and its label is not issued.
+ * ones. Such a hop loses only what no lost path can need, the rest of its rate stays in the ledger, and its label is not issued.
  */
 public final class RetainedHops implements RouteTable.Listener {
     public record Key(int domain, int routeLabel, int entryPort) {
@@ -35,8 +37,8 @@ public final class RetainedHops implements RouteTable.Listener {
     private final Map<Key, Retention> retentions = new LinkedHashMap<>();
     private final Map<Integer, HopReduction> reductionsByLabel = new HashMap<>();
 
-    /** Those that have lowered a hop since {@link #sendReducedHops}. */
-    private final Set<HopReduction> unsentReductions = new LinkedHashSet<>();
+    /** The hops of each route of which one was lowered since {@link #sendReducedHops}. */
+    private final Set<List<Key>> unsentRoutes = new LinkedHashSet<>();
 
     public RetainedHops(ParentContext context) {
         this.context = context;
@@ -65,7 +67,7 @@ public final class RetainedHops implements RouteTable.Listener {
         if (reduction != null && hasHop(reduction.route, key, actual)) {
             hop = reduction.reduceHop(key, actual, knownKbps);
             if (hop.getRateKbps() < actual.getRateKbps()) {
-                unsentReductions.add(reduction);
+                unsentRoutes.add(listKeys(reduction.route));
             }
         }
         Retention retention = new Retention(hop, Math.max(0, hop.getRateKbps() - knownKbps));
@@ -102,18 +104,46 @@ public final class RetainedHops implements RouteTable.Listener {
         listRetainedKeys(route).forEach(key -> retainHop(key, releaseHop(key)));
     }
 
+    /**
+     * Lowers one route's hops to what its known paths and its lost ones need. That also frees a path whose {@link HopReduction} an
+     * earlier leader did not complete.
+     *
+     * @param keys in the order of the route
+     * @param lostLimits the sum of the meters of all lost paths, for each hop at which they are all listed
+     */
+    public void limitHops(List<Key> keys, Map<Key, MeterLimit> lostLimits) {
+        for (Key key : keys) {
+            Retention retention = retentions.get(key);
+            MeterLimit lost = lostLimits.get(key);
+            if (retention == null || lost == null || retention.excessKbps() <= lost.rateKbps()) {
+                continue;
+            }
+            Route route = findRoute(key, retention.hop());
+            MeterLimit limit = route == null ? lost : lost.add(route.getFlowLimits());
+            Hop hop = releaseHop(key).toBuilder()
+                    .setRateKbps(limit.rateKbps())
+                    .setFlowRateKbps(limit.rateKbps())
+                    .setFlowBurstKbit(limit.burstKbit())
+                    .build();
+            HopReduction reduction = reductionsByLabel.get(key.routeLabel());
+            if (reduction != null) {
+                reduction.rebaseHop(key, hop);
+            }
+            retainHop(key, hop);
+            unsentRoutes.add(keys);
+        }
+    }
+
     /** A region needs all its hops of one route together and in order. A child without a session sends a new survey. */
     public void sendReducedHops() {
-        for (HopReduction reduction : unsentReductions) {
-            for (Key key : listRetainedKeys(reduction.route)) {
-                Session session = context.children().findSession(key.domain());
-                if (session != null) {
-                    session.getOutbox()
-                            .addHops(Objects.requireNonNull(retentions.get(key)).hop());
-                }
+        for (Key key : Iterables.concat(unsentRoutes)) {
+            Retention retention = retentions.get(key);
+            Session session = context.children().findSession(key.domain());
+            if (retention != null && session != null) {
+                session.getOutbox().addHops(retention.hop());
             }
         }
-        unsentReductions.clear();
+        unsentRoutes.clear();
     }
 
     public void clearReductions() {
@@ -133,9 +163,14 @@ public final class RetainedHops implements RouteTable.Listener {
         }
     }
 
-    private List<Key> listRetainedKeys(Route route) {
+    private static List<Key> listKeys(Route route) {
         return IntStream.range(route.getFirstHopIndex(), route.links.length)
                 .mapToObj(index -> new Key(route.domains[index + 1], route.buildHop(index)))
+                .toList();
+    }
+
+    private List<Key> listRetainedKeys(Route route) {
+        return listKeys(route).stream()
                 .filter(key -> {
                     Retention retention = retentions.get(key);
                     return retention != null && hasHop(route, key, retention.hop());

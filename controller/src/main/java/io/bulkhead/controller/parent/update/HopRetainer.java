@@ -7,12 +7,17 @@ import io.bulkhead.controller.parent.recovery.RetainedHops;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.model.MeterLimit;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.protocol.SurveyedPath;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,6 +57,40 @@ final class HopRetainer {
             }
         }
         hops.forEach((key, hop) -> reviewHop(key, hop, undecided.contains(key), nowNs));
+        limitRetainedHops(uncertainSources);
+    }
+
+    /** Only a child that has all its requests, and whose switches confirm them, knows the bandwidths of the lost paths. */
+    private void limitRetainedHops(BitSet uncertainSources) {
+        BitSet inexactSources = (BitSet) uncertainSources.clone();
+        Map<List<RetainedHops.Key>, MeterLimit> limitsByRoute = new LinkedHashMap<>();
+        for (Child child : context.children.getAll()) {
+            Set<Long> unconfirmedKeys = surveys.findUnconfirmedKeys(child.number);
+            Map<List<Integer>, List<RetainedHops.Key>> hopsByStart = new HashMap<>();
+            for (SurveyedFlow flow : pendingFlows.apply(child)) {
+                Ingress request = flow.getRequest();
+                if (request.getRevision() == 0 || unconfirmedKeys.contains(request.getFlowKey())) {
+                    inexactSources.set(child.number);
+                }
+                for (SurveyedPath path : flow.getPathsList()) {
+                    // The group above sets the rate of its own routes.
+                    if (context.parent.counters().isLabelOfAncestor(path.getRouteLabel())) {
+                        continue;
+                    }
+                    limitsByRoute.merge(
+                            hopsByStart.computeIfAbsent(
+                                    List.of(path.getRouteLabel(), path.getExitPort()),
+                                    unused -> surveys.traceRoute(child, path).hops),
+                            QueueModel.getFlowLimit(path.getBandwidthKbps()),
+                            MeterLimit::add);
+                }
+            }
+        }
+        // A liar's trace can join another source's route.
+        Map<RetainedHops.Key, MeterLimit> limitsByHop = new HashMap<>();
+        limitsByRoute.forEach((keys, limit) -> keys.forEach(key -> limitsByHop.merge(key, limit, MeterLimit::add)));
+        limitsByHop.keySet().removeAll(surveys.findUndecidedHops(context.retainedHops.getKeys(), inexactSources));
+        limitsByRoute.keySet().forEach(keys -> context.retainedHops.limitHops(keys, limitsByHop));
     }
 
     private void tracePendingPaths(Child child, Set<RetainedHops.Key> undecided) {
