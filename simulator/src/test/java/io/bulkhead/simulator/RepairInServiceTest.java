@@ -14,6 +14,7 @@ import io.bulkhead.model.Protection;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.network.Switch;
+import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.OperationCommand;
@@ -148,6 +149,64 @@ class RepairInServiceTest {
         }
 
         assertInstalledOn(flow, interiorLinks, 0);
+    }
+
+    /** A drain has the group above place both paths, and the domain then replaces the one that is cut. */
+    @ParameterizedTest
+    @CsvSource({
+        "none, false, true",
+        "none, true, true",
+        "both, false, true",
+        "both, true, true",
+        "none, false, false",
+        "none, true, false"
+    })
+    void pathsOfTwoTiersAreCheckedTogether(String region, boolean addsSrlg, boolean hasAlternative) {
+        start(region);
+        FlowSpec flow = installFlow(createFlow(1, "a").addDiversity(Diversity.SRLG));
+        OperationsClient.Target firstLink = new OperationsClient.Target(Element.Kind.LINK, interiorLinks.get(0), "a");
+        OperationsClient client = new OperationsClient(simulation);
+        client.setDrain(firstLink, true);
+        simulation.scheduler().runFor(5_000 * MILLISECOND_NS);
+        client.setDrain(firstLink, false);
+        simulation.fabric().setLinkCut(interiorLinks.get(2), true, MILLISECOND_NS);
+        simulation.scheduler().runFor(3_000 * MILLISECOND_NS);
+        simulation.fabric().setLinkCut(interiorLinks.get(2), !hasAlternative, MILLISECOND_NS);
+        simulation.scheduler().runFor(10_000 * MILLISECOND_NS);
+        assertInstalledOn(flow, interiorLinks, 1, 0);
+
+        changeDomain(
+                addsSrlg
+                        ? RepairInServiceTest::addPrivateSrlg
+                        : domain -> domain.getLinksBuilder(0).setLatencyUs(BOUND_US + 1));
+
+        if (hasAlternative) {
+            assertInstalledOn(flow, interiorLinks, 1, 2);
+        } else {
+            assertThat(getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"none, false", "none, true", "both, false", "both, true"})
+    void flowStaysRefusedWhenItsDomainAdoptsIt(String region, boolean addsSrlg) {
+        start(region);
+        FlowSpec flow = installFlow(createFlow(1, "a").addDiversity(Diversity.SRLG));
+        changeDomain(domain -> domain.addPrivateSrlgs("duct")
+                .getLinksBuilderList()
+                .forEach(link -> {
+                    if (addsSrlg) {
+                        link.addPrivateSrlgs(0);
+                    } else {
+                        link.setLatencyUs(BOUND_US + 1);
+                    }
+                }));
+
+        simulation.cluster().getGroup("a").loseDisks(false, 100 * MILLISECOND_NS);
+        simulation.scheduler().runFor(15_000 * MILLISECOND_NS);
+
+        assertThat(getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
+        assertThat(listLinkIndexes(flow, interiorLinks)).containsExactly(0, 1);
     }
 
     @ParameterizedTest

@@ -101,6 +101,7 @@ public final class DomainController implements Controller {
         switchListener = new SwitchListener(
                 context,
                 flows,
+                updater,
                 adopter,
                 failures,
                 activator,

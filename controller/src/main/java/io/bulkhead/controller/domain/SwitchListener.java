@@ -2,6 +2,7 @@ package io.bulkhead.controller.domain;
 
 import io.bulkhead.controller.domain.ingress.IngressFlow;
 import io.bulkhead.controller.domain.ingress.IngressTable;
+import io.bulkhead.controller.domain.ingress.IngressUpdater;
 import io.bulkhead.controller.domain.ingress.PathFailures;
 import io.bulkhead.controller.domain.plan.PlanActivator;
 import io.bulkhead.controller.domain.recovery.RuleAdopter;
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
 final class SwitchListener implements DataPlane.Listener {
     private final DomainContext context;
     private final IngressTable flows;
+    private final IngressUpdater updater;
     private final RuleAdopter adopter;
     private final PathFailures failures;
     private final PlanActivator activator;
@@ -29,6 +31,7 @@ final class SwitchListener implements DataPlane.Listener {
     SwitchListener(
             DomainContext context,
             IngressTable flows,
+            IngressUpdater updater,
             RuleAdopter adopter,
             PathFailures failures,
             PlanActivator activator,
@@ -40,6 +43,7 @@ final class SwitchListener implements DataPlane.Listener {
         this.activator = activator;
         this.context = context;
         this.flows = flows;
+        this.updater = updater;
         this.adopter = adopter;
     }
 
@@ -69,6 +73,7 @@ final class SwitchListener implements DataPlane.Listener {
     @Override
     public void onSwitchReady(int switchNumber) {
         context.interior.network.setSwitchReady(switchNumber, context.environment.getTimeNs());
+        updater.resumeRetainedEntries(switchNumber);
     }
 
     @Override

@@ -391,7 +391,9 @@ final class InheritedFlows implements RouteTable.Listener {
         for (Path path : flow.getPaths()) {
             LivePath.Builder live = LivePath.newBuilder().setVersion(path.version);
             if (path.isPlacedHere() || path.isPlacedByChild()) {
-                live.setLatencyUs(path.getRecord().getLatencyUs()).setLegId(path.computeLegId());
+                live.setLatencyUs(path.getRecord().getLatencyUs())
+                        .setLegId(path.computeLegId())
+                        .setPolicy(path.getPolicy());
             } else if (path.route != null) {
                 live.setRouteLabel(path.route.label);
             }
@@ -493,7 +495,8 @@ final class InheritedFlows implements RouteTable.Listener {
                             .setVersion(path.version)
                             .setFirstLegId(path.getRecord().getFirstLegId())
                             .setRouteLabel(path.getRecord().getRoute().getLabel())
-                            .setBandwidthKbps(path.bandwidthKbps);
+                            .setBandwidthKbps(path.bandwidthKbps)
+                            .setPolicy(path.getPolicy());
                 }
             }
         }

@@ -3,7 +3,6 @@ package io.bulkhead.gateway.resource;
 import io.bulkhead.gateway.parent.FlowHealths;
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.model.FlowSpec;
-import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.QueueModel;
@@ -13,6 +12,7 @@ import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Measurement;
 import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.PathRecords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -83,7 +83,9 @@ record FlowView(
                 paths.add(create(
                         inventory,
                         inventory.getEndpointDomainId(spec.getSource()),
-                        getRole(paths.size(), FlowSpecs.isDuplicated(spec)),
+                        getRole(
+                                paths.size(),
+                                PathRecords.getPolicy(records, spec).getIsDuplicated()),
                         path.getRoute().getLinksList(),
                         path.getLatencyUs()));
             }
@@ -117,7 +119,8 @@ record FlowView(
                 health.getCause() == FlowHealth.Cause.DOMAIN_QUARANTINED && flow.getReceiversCount() == 0
                         ? describeQuarantine(spec, inventory.getDomainId(health.getChild()), inventory)
                         : null,
-                (int) QueueModel.getMaxDelayMs(QueueClasses.fromPriority(spec.getPriority())),
+                (int) QueueModel.getMaxDelayMs(QueueClasses.fromPriority(
+                        PathRecords.getPolicy(flow.getPathsList(), spec).getPriority())),
                 measurement.getLossPpm(),
                 hasLatency ? measurement.getLatencyUs() : null,
                 hasLatency ? measurement.getLatencyErrorUs() : null,

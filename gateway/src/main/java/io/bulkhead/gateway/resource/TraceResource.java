@@ -7,7 +7,6 @@ import io.bulkhead.gateway.http.ChangeSender;
 import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.FlowSpec;
-import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.Receivers;
 import io.bulkhead.protocol.DomainPath;
 import io.bulkhead.protocol.FlowRecord;
@@ -16,6 +15,7 @@ import io.bulkhead.protocol.LegDescription;
 import io.bulkhead.protocol.LegIds;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
+import io.bulkhead.protocol.PathRecords;
 import io.bulkhead.protocol.ProbeResults;
 import io.bulkhead.protocol.ProbedPath;
 import io.vertx.core.Future;
@@ -117,7 +117,10 @@ public final class TraceResource {
         return Futures.collectResults(path.getLegsList(), leg -> traceLeg(leg.getDomain(), leg.getLegId()))
                 .map(legs -> new TracedPath(
                         FlowView.findReceiver(flow),
-                        FlowView.Path.getRole(pathIndex, FlowSpecs.isDuplicated(flow)),
+                        FlowView.Path.getRole(
+                                pathIndex,
+                                PathRecords.getPolicy(List.of(probed.getPath()), flow)
+                                        .getIsDuplicated()),
                         probed.getResult(),
                         probed.getPath().getLatencyUs(),
                         path.getLinksList(),

@@ -384,12 +384,15 @@ public final class QuiescenceChecker {
         }
     }
 
-    private static boolean isPreemptibleBy(FlowMonitor monitor, FlowSpec urgent) {
-        FlowSpec spec = monitor.history.getLatestSpec();
+    /** Both the latest request and the one that the paths were placed for must consent. */
+    private boolean isPreemptibleBy(FlowMonitor monitor, FlowSpec urgent) {
+        RequestHistory history = monitor.history;
+        FlowRecord record = operator.findRecord(history.flowId);
+        FlowSpec placed = history.findSpec(record == null ? history.getLatestRevision() : record.getPathsRevision());
         // Only the top group's own paths yield, and a refused modification may have left those of a domain.
-        return spec != null
-                && spec.getPreemptible()
-                && spec.getPriority() < urgent.getPriority()
+        return Stream.of(history.getLatestSpec(), placed)
+                        .allMatch(spec ->
+                                spec != null && spec.getPreemptible() && spec.getPriority() < urgent.getPriority())
                 && monitor.getWalks().stream().allMatch(walk -> walk.version() < Path.getVersionBits(1));
     }
 

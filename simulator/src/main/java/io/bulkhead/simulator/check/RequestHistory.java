@@ -92,6 +92,16 @@ final class RequestHistory {
         return requests.get(requests.size() - 1).spec;
     }
 
+    /** Returns the request that got {@code revision}, or else the latest. */
+    @Nullable
+    FlowSpec findSpec(long revision) {
+        return requests.stream()
+                .filter(request -> request.revision == revision)
+                .findFirst()
+                .orElse(requests.get(requests.size() - 1))
+                .spec;
+    }
+
     boolean hasSpec(Predicate<FlowSpec> predicate) {
         return hasSpecSince(0, predicate);
     }

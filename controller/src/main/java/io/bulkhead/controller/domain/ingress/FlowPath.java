@@ -5,6 +5,7 @@ import io.bulkhead.controller.domain.RetiringPath;
 import io.bulkhead.controller.domain.StoredPath;
 import io.bulkhead.controller.domain.state.LegTable.InstalledLeg;
 import io.bulkhead.controller.domain.state.RouteTable.Route;
+import io.bulkhead.model.PathPolicy;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.routing.Leg;
 import java.util.List;
@@ -57,6 +58,9 @@ public final class FlowPath {
 
     public int bandwidthKbps;
 
+    /** That of the request for which it was placed. Only the assignment of an adopted flow changes it. */
+    PathPolicy policy;
+
     private State state = State.STAGED;
     private EntryState entryState = EntryState.UNPROGRAMMED;
 
@@ -73,7 +77,14 @@ public final class FlowPath {
     @Nullable
     RetiringPath retirement;
 
-    FlowPath(IngressFlow flow, long version, InstalledLeg installedLeg, @Nullable Route route, int bandwidthKbps) {
+    FlowPath(
+            IngressFlow flow,
+            long version,
+            InstalledLeg installedLeg,
+            @Nullable Route route,
+            int bandwidthKbps,
+            PathPolicy policy) {
+        this.policy = policy;
         this.flow = flow;
         this.version = version;
         this.installedLeg = installedLeg;
@@ -142,6 +153,7 @@ public final class FlowPath {
                 .setLegId(getLeg().getId())
                 .setRouteLabel(getRouteLabel())
                 .setBandwidthKbps(bandwidthKbps)
+                .setPolicy(policy)
                 .setActiveVersionBeforeMove(activeVersionBeforeMove)
                 .build();
     }

@@ -9,7 +9,6 @@ import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.FlowSpec;
-import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.protocol.DisjointLegs;
@@ -92,7 +91,7 @@ public final class IngressFlow {
     /** The versions of the latest adopted offer. One that is not in {@link #paths} has failed. */
     List<Long> adoptedVersions = List.of();
 
-    /** A change of the inventory has made the paths that this domain placed too slow, or has put both in one SRLG. */
+    /** A change of the inventory has made the paths of a delegated flow too slow, or has put both in one SRLG. */
     boolean hasInvalidPaths;
 
     public @Nullable Refusal refusal;
@@ -113,8 +112,6 @@ public final class IngressFlow {
     public List<FlowPath> programmedPaths = List.of();
 
     long programmedRevision;
-    int programmedQueueClass;
-    boolean isDuplicationProgrammed;
 
     /** The number of paths that were last adopted and not rejected by the switch, even if they have failed since. */
     public int adoptedEntryCount;
@@ -156,10 +153,8 @@ public final class IngressFlow {
         paths = newPaths;
     }
 
-    public void setProgrammedPaths(List<FlowPath> newPaths, int queueClass) {
+    public void setProgrammedPaths(List<FlowPath> newPaths) {
         programmedPaths = newPaths;
-        programmedQueueClass = queueClass;
-        isDuplicationProgrammed = isDuplicated();
         for (int index = 0; index < newPaths.size(); index++) {
             newPaths.get(index).markProgrammed();
         }
@@ -193,7 +188,7 @@ public final class IngressFlow {
     }
 
     public boolean isDuplicated() {
-        return FlowSpecs.isDuplicated(getSpec()) && !isWithinOneSwitch();
+        return !paths.isEmpty() && paths.get(0).policy.getIsDuplicated() && !isWithinOneSwitch();
     }
 
     /** Returns the match that the receivers of one stream have in common. */
@@ -249,19 +244,18 @@ public final class IngressFlow {
         return hasInvalidPaths || pathsRevision != request.getRevision() || paths.size() < getRequiredPathCount();
     }
 
+    /** Whoever placed them, only this domain knows both paths of a flow that it has repaired, and only if they stay inside it. */
     void checkPaths(InteriorGraph graph) {
-        hasInvalidPaths = false;
-        if (pathsRevision == request.getRevision()
-                && !paths.isEmpty()
-                && paths.stream().allMatch(FlowPath::isPlacedLocally)) {
-            hasInvalidPaths = paths.stream()
-                            .anyMatch(path ->
-                                    path.getLeg().getLatencyUs() > getSpec().getMaxLatencyUs())
-                    || (paths.size() == 2
-                            && getSpec().getDiversityList().contains(Diversity.SRLG)
-                            && !graph.areDisjoint(
-                                    paths.get(0).getLeg(), paths.get(1).getLeg(), SRLG_RULE));
-        }
+        hasInvalidPaths = request.getDelegated()
+                && pathsRevision == request.getRevision()
+                && paths.stream().allMatch(path -> path.route == null)
+                && (paths.stream()
+                                .anyMatch(path ->
+                                        path.getLeg().getLatencyUs() > getSpec().getMaxLatencyUs())
+                        || (paths.size() == 2
+                                && getSpec().getDiversityList().contains(Diversity.SRLG)
+                                && !graph.areDisjoint(
+                                        paths.get(0).getLeg(), paths.get(1).getLeg(), SRLG_RULE)));
     }
 
     public List<Reservation> getReservations() {
@@ -270,6 +264,12 @@ public final class IngressFlow {
             reservations.add(new Reservation(path.getLeg(), path.bandwidthKbps));
         }
         return reservations;
+    }
+
+    /** Returns the lost path whose entry stays, which only a flow within one switch has. */
+    @Nullable
+    FlowPath findRetainedPath() {
+        return paths.isEmpty() && isWithinOneSwitch() && !programmedPaths.isEmpty() ? programmedPaths.get(0) : null;
     }
 
     StoredIngress createRecord() {
@@ -281,8 +281,9 @@ public final class IngressFlow {
         for (FlowPath path : paths) {
             stored.addPaths(path.createRecord());
         }
-        if (paths.isEmpty() && isWithinOneSwitch() && !programmedPaths.isEmpty()) {
-            stored.setRetainedPath(programmedPaths.get(0).createRecord());
+        FlowPath retained = findRetainedPath();
+        if (retained != null) {
+            stored.setRetainedPath(retained.createRecord());
         }
         for (FlowPath path : replacedPaths) {
             if (!path.isRouteFailed()) {
@@ -303,7 +304,8 @@ public final class IngressFlow {
                     LivePath.newBuilder().setVersion(path.version).setRouteLabel(path.getRouteLabel());
             if (path.isPlacedLocally()) {
                 live.setLatencyUs(path.getLeg().getLatencyUs())
-                        .setLegId(path.getLeg().getId());
+                        .setLegId(path.getLeg().getId())
+                        .setPolicy(path.policy);
             }
             status.addPaths(live.setNeedsNoStandby(isWithinOneSwitch()));
         }
@@ -322,6 +324,7 @@ public final class IngressFlow {
                     .setFirstLegId(path.getLeg().getId())
                     .setRouteLabel(path.getRouteLabel())
                     .setBandwidthKbps(path.bandwidthKbps)
+                    .setPolicy(path.policy)
                     .setExitPort(path.getLeg().getExitPort());
         }
         return surveyed.build();

@@ -13,6 +13,7 @@ import io.bulkhead.controller.domain.state.StreamTable;
 import io.bulkhead.controller.domain.state.UpdatePipeline;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.PathPolicies;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
@@ -115,8 +116,13 @@ public final class IngressTable {
 
     private void restoreRetainedEntry(IngressFlow flow, StoredPath stored) {
         Leg leg = interior.graph.createLeg(flow.getIngressSwitch(), new int[0], Leg.NO_EXIT_PORT);
-        FlowPath path =
-                resources.createPath(flow, stored.getVersion(), leg, DataPlane.NO_LABEL, stored.getBandwidthKbps());
+        FlowPath path = resources.createPath(
+                flow,
+                stored.getVersion(),
+                leg,
+                DataPlane.NO_LABEL,
+                stored.getBandwidthKbps(),
+                PathResources.getPolicy(flow, stored));
         programEntries(flow, List.of(path));
         path.markBroken();
         resources.discardPath(path);
@@ -223,8 +229,10 @@ public final class IngressTable {
         flow.pathsRevision = assignment.getPathsRevision();
         setDestination(flow, interior.findEndpoint(request.getSpec().getDestination()));
         if (flow.pathsRevision == request.getRevision()) {
-            flow.paths.forEach(
-                    path -> resources.raiseBandwidth(path, request.getSpec().getBandwidthKbps()));
+            for (FlowPath path : flow.paths) {
+                resources.raiseBandwidth(path, request.getSpec().getBandwidthKbps());
+                path.policy = PathPolicies.fromSpec(request.getSpec());
+            }
         }
         putEntries(flow);
         markChanged(flow);
@@ -239,7 +247,7 @@ public final class IngressTable {
                         || destination.getSwitchPort() != adopted.getSwitchPort())) {
             withdrawPaths(flow);
             flow.pathsRevision = 0;
-            flow.setProgrammedPaths(List.of(), flow.programmedQueueClass);
+            flow.setProgrammedPaths(List.of());
             dataPlane.removeIngress(flow.match);
         }
         streams.release(flow.findDelivery());
@@ -269,9 +277,6 @@ public final class IngressTable {
         flow.setPaths(paths);
         flow.adoptedEntryCount = paths.size();
         flow.pathsRevision = revision;
-        if (flow.hasInvalidPaths) {
-            flow.checkPaths(interior.graph);
-        }
     }
 
     /** As {@link #replacePaths}, and programs them at once. Changes that are still in the log are obsolete. */
@@ -286,6 +291,7 @@ public final class IngressTable {
 
     /** Schedules the flow's record and status, and lets local routing look at it. */
     void markChanged(IngressFlow flow) {
+        flow.checkPaths(interior.graph);
         if (!flow.needsLocalRouting()) {
             flow.refusal = null;
         }
@@ -363,16 +369,12 @@ public final class IngressTable {
     /** Gives the data plane those of {@code loggedPaths} that have not failed since. */
     public void programEntries(IngressFlow flow, List<FlowPath> loggedPaths) {
         List<FlowPath> paths = FlowPath.omitBrokenPaths(loggedPaths);
-        int queueClass = QueueClasses.fromPriority(flow.getSpec().getPriority());
-        boolean isUnchanged = paths.equals(flow.programmedPaths)
-                && (paths.isEmpty()
-                        || (queueClass == flow.programmedQueueClass
-                                && flow.isDuplicated() == flow.isDuplicationProgrammed));
+
         // A flow within one switch has no path only while that switch seems dead. If it is alive, the entry works.
-        if (isUnchanged || (paths.isEmpty() && !flow.isRemoved && flow.isWithinOneSwitch())) {
+        if (paths.equals(flow.programmedPaths) || (paths.isEmpty() && !flow.isRemoved && flow.isWithinOneSwitch())) {
             return;
         }
-        flow.setProgrammedPaths(paths, queueClass);
+        flow.setProgrammedPaths(paths);
         if (paths.isEmpty() && !hasProgrammedSuccessor(flow)) {
             dataPlane.removeIngress(flow.match);
         }
@@ -392,21 +394,22 @@ public final class IngressTable {
 
     private void putEntries(IngressFlow flow) {
         if (!flow.programmedPaths.isEmpty()) {
-            prepareEntries(flow, flow.programmedPaths, flow.programmedQueueClass)
-                    .run();
+            prepareEntries(flow, flow.programmedPaths).run();
         }
     }
 
     /** Returns the call that gives the data plane the entries of {@code paths}. */
-    public Runnable prepareEntries(IngressFlow flow, List<FlowPath> paths, int queueClass) {
+    public Runnable prepareEntries(IngressFlow flow, List<FlowPath> paths) {
         FlowPath active = paths.get(0);
         FlowPath last = paths.get(paths.size() - 1);
         return dataPlane.prepareIngress(
                 flow.match,
-                queueClass,
+                QueueClasses.fromPriority(active.policy.getPriority()),
                 Math.min(active.bandwidthKbps, last.bandwidthKbps),
                 createEntry(flow, active, false),
-                paths.size() == 1 ? null : createEntry(flow, last, flow.isDuplicated()));
+                paths.size() == 1
+                        ? null
+                        : createEntry(flow, last, active.policy.getIsDuplicated() && !flow.isWithinOneSwitch()));
     }
 
     private IngressEntry createEntry(IngressFlow flow, FlowPath path, boolean isDuplicate) {

@@ -7,6 +7,8 @@ import io.bulkhead.controller.domain.state.StreamTable.Delivery;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.PacketMatch;
+import io.bulkhead.model.PathPolicies;
+import io.bulkhead.model.PathPolicy;
 import io.bulkhead.model.Protection;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.openflow.DataPlane;
@@ -217,7 +219,13 @@ public final class IngressUpdater {
                     || interior.hasCapacity(leg, bandwidthKbps, flow.getReservations()))) {
                 return reject(Rejection.NO_CAPACITY);
             }
-            newPaths.add(resources.createPath(flow, offered.getVersion(), leg, routeLabel, bandwidthKbps));
+            newPaths.add(resources.createPath(
+                    flow,
+                    offered.getVersion(),
+                    leg,
+                    routeLabel,
+                    bandwidthKbps,
+                    PathPolicies.fromSpec(ingress.getSpec())));
         }
         return true;
     }
@@ -238,12 +246,13 @@ public final class IngressUpdater {
     /** Moves a delegated flow, which has no staged update, to legs that local routing found for its revision. */
     public void stageLocalPaths(IngressFlow flow, List<Leg> legs) {
         int bandwidthKbps = flow.getSpec().getBandwidthKbps();
+        PathPolicy policy = PathPolicies.fromSpec(flow.getSpec());
         List<Long> versions = new ArrayList<>(MAX_PATH_COUNT);
         List<FlowPath> newPaths = new ArrayList<>(MAX_PATH_COUNT);
         for (Leg leg : legs) {
-            FlowPath path = findEqualPath(flow, leg, bandwidthKbps);
+            FlowPath path = findEqualPath(flow, leg, bandwidthKbps, policy);
             if (path == null) {
-                path = resources.createPath(flow, ++nextLocalVersion, leg, DataPlane.NO_LABEL, bandwidthKbps);
+                path = resources.createPath(flow, ++nextLocalVersion, leg, DataPlane.NO_LABEL, bandwidthKbps, policy);
                 newPaths.add(path);
             }
             versions.add(path.version);
@@ -251,11 +260,35 @@ public final class IngressUpdater {
         stageUpdate(flow, newPaths, () -> adoptPaths(flow, versions, newPaths, flow.request.getRevision()));
     }
 
-    private static @Nullable FlowPath findEqualPath(IngressFlow flow, Leg leg, int bandwidthKbps) {
+    /**
+     * A flow within one switch keeps its entry while that switch seems dead. Once the switch is ready the entry forwards, so it must be
+     * a path again, even if no search follows or succeeds. A failed version never returns, so it gets a new one.
+     */
+    public void resumeRetainedEntries(int switchNumber) {
+        for (IngressFlow flow : flows.getFlowsAt(switchNumber)) {
+            FlowPath retained = flow.findRetainedPath();
+            if (retained != null && retained.isBroken()) {
+                FlowPath path = resources.createPath(
+                        flow,
+                        ++nextLocalVersion,
+                        retained.getLeg(),
+                        DataPlane.NO_LABEL,
+                        retained.bandwidthKbps,
+                        retained.policy);
+                flows.replacePaths(flow, List.of(path), flow.pathsRevision);
+                flows.markChanged(flow);
+            }
+        }
+    }
+
+    private static @Nullable FlowPath findEqualPath(IngressFlow flow, Leg leg, int bandwidthKbps, PathPolicy policy) {
         for (FlowPath path : flow.paths) {
             // Only a path that this domain has placed can tell the parent that it needs no standby.
             boolean isReusable = path.isPlacedLocally() || !flow.isWithinOneSwitch();
-            if (isReusable && path.getLeg().equals(leg) && path.bandwidthKbps == bandwidthKbps) {
+            if (isReusable
+                    && path.getLeg().equals(leg)
+                    && path.bandwidthKbps == bandwidthKbps
+                    && path.policy.equals(policy)) {
                 return path;
             }
         }

@@ -266,8 +266,8 @@ public final class PathFailures {
         for (FlowPath old : oldPaths) {
             boolean isRouteFailed = old.route != null && routes.isKnownFailed(old.getRouteLabel(), old.getLeg());
             if (!old.isBroken() && !isRouteFailed && !isFirstLegBroken(old)) {
-                FlowPath path =
-                        resources.createPath(flow, old.version, old.getLeg(), old.getRouteLabel(), old.bandwidthKbps);
+                FlowPath path = resources.createPath(
+                        flow, old.version, old.getLeg(), old.getRouteLabel(), old.bandwidthKbps, old.policy);
                 legs.logLeg(path.installedLeg);
                 paths.add(path);
             }

@@ -11,6 +11,8 @@ import io.bulkhead.controller.domain.state.RouteTable;
 import io.bulkhead.controller.domain.state.RouteTable.Route;
 import io.bulkhead.controller.domain.state.SwitchGenerations;
 import io.bulkhead.controller.domain.state.UpdatePipeline;
+import io.bulkhead.model.PathPolicies;
+import io.bulkhead.model.PathPolicy;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -45,15 +47,16 @@ public final class PathResources {
         exitCounters = new ExitCounters(context);
     }
 
-    public FlowPath createPath(IngressFlow flow, long version, Leg leg, int routeLabel, int bandwidthKbps) {
+    public FlowPath createPath(
+            IngressFlow flow, long version, Leg leg, int routeLabel, int bandwidthKbps, PathPolicy policy) {
         InstalledLeg installed = legs.acquire(leg);
         interior.reserve(leg, bandwidthKbps);
         if (routeLabel == DataPlane.NO_LABEL) {
-            return addLivePath(new FlowPath(flow, version, installed, null, bandwidthKbps));
+            return addLivePath(new FlowPath(flow, version, installed, null, bandwidthKbps, policy));
         }
         Route route = routes.acquire(routeLabel, leg);
         exitCounters.acquire(routeLabel, leg);
-        FlowPath path = new FlowPath(flow, version, installed, route, bandwidthKbps);
+        FlowPath path = new FlowPath(flow, version, installed, route, bandwidthKbps, policy);
         route.paths.add(path);
         return addLivePath(path);
     }
@@ -86,7 +89,18 @@ public final class PathResources {
         if (stored.getRouteLabel() != DataPlane.NO_LABEL) {
             exitCounters.restore(stored.getRouteLabel(), leg);
         }
-        return createPath(flow, stored.getVersion(), leg, stored.getRouteLabel(), stored.getBandwidthKbps());
+        return createPath(
+                flow,
+                stored.getVersion(),
+                leg,
+                stored.getRouteLabel(),
+                stored.getBandwidthKbps(),
+                getPolicy(flow, stored));
+    }
+
+    /** A path that was adopted from a switch, or stored before 0.6.0, has the policy of its flow's request. */
+    static PathPolicy getPolicy(IngressFlow flow, StoredPath stored) {
+        return stored.hasPolicy() ? PathPolicies.normalize(stored.getPolicy()) : PathPolicies.fromSpec(flow.getSpec());
     }
 
     /** An adopted path has its meter's rate, which is too low if the meter was throttled, or written before 0.5.0. */
@@ -116,7 +130,8 @@ public final class PathResources {
             int routeLabel = stored.getRouteLabel();
             Route route = routeLabel == DataPlane.NO_LABEL ? null : routes.acquire(routeLabel, leg);
             InstalledLeg installed = legs.acquire(leg);
-            FlowPath path = new FlowPath(flow, stored.getVersion(), installed, route, stored.getBandwidthKbps());
+            FlowPath path = new FlowPath(
+                    flow, stored.getVersion(), installed, route, stored.getBandwidthKbps(), getPolicy(flow, stored));
             path.enterState(FlowPath.State.RELEASED);
             path.activeVersionBeforeMove = stored.getActiveVersionBeforeMove();
             watchReplacedPath(path);

@@ -7,7 +7,7 @@ import io.bulkhead.controller.domain.ingress.IngressTable;
 import io.bulkhead.controller.domain.ingress.IngressUpdater;
 import io.bulkhead.controller.domain.ingress.PathResources;
 import io.bulkhead.controller.domain.state.DomainContext;
-import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.PathPolicies;
 import io.bulkhead.protocol.PlannedIngress;
 import io.bulkhead.protocol.PlannedPath;
 import io.bulkhead.routing.Leg;
@@ -33,8 +33,6 @@ final class ActivatedIngresses {
 
         /** The flow's paths when {@link #encodedEntries} were computed. */
         List<FlowPath> oldPaths = List.of();
-
-        int queueClass;
 
         @Nullable
         Runnable encodedEntries;
@@ -84,7 +82,8 @@ final class ActivatedIngresses {
                     path.getVersion(),
                     legs.apply(index),
                     path.getRouteLabel(),
-                    flow.getSpec().getBandwidthKbps());
+                    flow.getSpec().getBandwidthKbps(),
+                    PathPolicies.fromSpec(flow.getSpec()));
         }
         flow.stagedCount++;
         Candidate candidate = new Candidate(flow, ingress, List.of(paths));
@@ -113,8 +112,8 @@ final class ActivatedIngresses {
                 || !flow.paths.equals(candidate.oldPaths)
                 || context.generations.isAnyAhead()) {
             candidate.oldPaths = flow.paths;
-            candidate.queueClass = QueueClasses.fromPriority(flow.getSpec().getPriority());
-            candidate.encodedEntries = flows.prepareEntries(flow, candidate.listPaths(), candidate.queueClass);
+
+            candidate.encodedEntries = flows.prepareEntries(flow, candidate.listPaths());
         }
         return candidate.encodedEntries;
     }
@@ -147,7 +146,7 @@ final class ActivatedIngresses {
         if (isIntact) {
             candidate.selectedPaths = candidate.listPaths();
             encodeEntries(candidate).run();
-            candidate.flow.setProgrammedPaths(candidate.selectedPaths, candidate.queueClass);
+            candidate.flow.setProgrammedPaths(candidate.selectedPaths);
         }
     }
 

@@ -7,12 +7,12 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bulkhead.model.FlowLimits;
-import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.protocol.FlowHistory;
 import io.bulkhead.protocol.FlowHistoryChanges;
 import io.bulkhead.protocol.FlowHistoryChanges.Change;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.PathRecords;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
@@ -202,7 +202,8 @@ final class FlowHistories {
                 .setRevision(flow.getRevision())
                 .setState(flow.getState())
                 .setCause(flow.getCause())
-                .setIsDuplicated(FlowSpecs.isDuplicated(flow.getSpec()));
+                .setIsDuplicated(PathRecords.getPolicy(flow.getPathsList(), flow.getSpec())
+                        .getIsDuplicated());
         if (flow.hasRefusal()) {
             entry.setRefusal(flow.getRefusal());
         }

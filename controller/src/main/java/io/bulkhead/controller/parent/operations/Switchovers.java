@@ -5,7 +5,6 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.update.MigrationScheduler;
-import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.protocol.Outcome;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,7 @@ final class Switchovers {
     }
 
     private static @Nullable String findObstacle(Flow flow, Selection drained) {
-        if (FlowSpecs.isDuplicated(flow.getSpec())) {
+        if (flow.listActivePaths().size() == 2) {
             return "has the protection one_plus_one, so both its paths are active";
         }
         if (flow.getPaths().size() < 2) {

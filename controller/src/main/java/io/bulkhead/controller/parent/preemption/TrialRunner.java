@@ -10,6 +10,7 @@ import io.bulkhead.controller.parent.inspection.InspectedPart;
 import io.bulkhead.controller.parent.inspection.PathInspector;
 import io.bulkhead.controller.parent.preemption.Trial.Phase;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Timing;
@@ -201,7 +202,10 @@ final class TrialRunner implements Allocator.Listener<Trial> {
     }
 
     private boolean canWithdraw(Trial trial, Flow flow) {
-        return flow.getPriority() < trial.flow.getPriority() && engine.preemption.canYield(flow);
+        int priority = trial.flow.getPriority();
+        return flow.getPriority() < priority
+                && !FlowRules.hasLivePath(flow, path -> path.getPolicy().getPriority() >= priority)
+                && engine.preemption.canYield(flow);
     }
 
     /** The holds have overbooked exactly the links on which the flow needs its credits. */

@@ -2,7 +2,6 @@ package io.bulkhead.controller.parent.state;
 
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
-import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.protocol.ChangeCause;
@@ -34,7 +33,7 @@ public final class Flow {
     private FlowSpec spec;
     private int priority;
     private boolean isDiverse;
-    private boolean isDuplicated;
+
     private boolean isBidirectional;
     private boolean isPreemptible;
     private boolean isPinned;
@@ -141,7 +140,7 @@ public final class Flow {
         // These copies spare cache misses.
         priority = spec.getPriority();
         isDiverse = spec.getDiversityCount() > 0;
-        isDuplicated = FlowSpecs.isDuplicated(spec);
+
         isBidirectional = spec.getBidirectional();
         isPreemptible = spec.getPreemptible();
         isPinned = spec.getPinned();
@@ -213,7 +212,9 @@ public final class Flow {
 
     /** Returns those of {@link #getPaths} that carry packets. */
     public List<Path> listActivePaths() {
-        return livePaths.size() < 2 || isDuplicated ? livePaths : List.of(livePaths.get(0));
+        return livePaths.size() < 2 || livePaths.get(0).getPolicy().getIsDuplicated()
+                ? livePaths
+                : List.of(livePaths.get(0));
     }
 
     /** Returns the paths that hold capacity, in any state. Later changes do not affect the result. */
@@ -335,7 +336,8 @@ public final class Flow {
                 || livePaths.size() == 2
                 || (isLocal() && active.getRecord().getNeedsNoStandby());
 
-        return hasEnoughPaths && !(isRefusedByDomain && isLocal() && active.isPlacedByChild());
+        return hasEnoughPaths
+                && !(isRefusedByDomain && isLocal() && livePaths.stream().anyMatch(Path::isPlacedByChild));
     }
 
     /** Returns whether a live path of either direction is not {@link Validity#VALID}. */

@@ -4,7 +4,8 @@ import com.google.common.base.Preconditions;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.UnsignedInts;
 import io.bulkhead.allocation.RegionLeg;
-import io.bulkhead.model.Protection;
+import io.bulkhead.model.PathPolicies;
+import io.bulkhead.model.PathPolicy;
 import io.bulkhead.model.QueueModel;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.Measurement;
@@ -27,7 +28,7 @@ public final class Path {
     public final long version;
     public final int bandwidthKbps;
 
-    /** Its flow was {@code one_plus_one} when it was created. */
+    /** As in the record when it was created, since the route is charged for that. */
     public final boolean isDuplicated;
 
     /** Null if the path stays inside its source domain. */
@@ -65,10 +66,14 @@ public final class Path {
     Path(Flow direction, PathRecord record, @Nullable Route route, PathState state, long createdNs) {
         this.direction = direction;
         flow = direction.owner;
-        this.record = record;
+        this.record = record.hasPolicy()
+                ? record
+                : record.toBuilder()
+                        .setPolicy(PathPolicies.fromSpec(flow.getSpec()))
+                        .build();
         version = record.getVersion();
         bandwidthKbps = record.getBandwidthKbps();
-        isDuplicated = flow.getSpec().getProtection() == Protection.ONE_PLUS_ONE;
+        isDuplicated = getPolicy().getIsDuplicated();
         agreedFirstLegLatencyUs =
                 UnsignedInts.min(record.getFirstLegLatencyUs(), flow.getSpec().getMaxLatencyUs());
         this.route = route;
@@ -87,6 +92,11 @@ public final class Path {
 
     public PathRecord getRecord() {
         return record;
+    }
+
+    /** Returns the policy of the request for which it was placed. */
+    public PathPolicy getPolicy() {
+        return record.getPolicy();
     }
 
     /** The first leg counts in full. The rest is limited like the wait for a route's probe, which a slower route fails. */

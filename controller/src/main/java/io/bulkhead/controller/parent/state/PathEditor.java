@@ -2,6 +2,8 @@ package io.bulkhead.controller.parent.state;
 
 import com.google.common.base.Preconditions;
 import io.bulkhead.model.MeterLimit;
+import io.bulkhead.model.PathPolicy;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Measurement;
@@ -92,11 +94,11 @@ public final class PathEditor {
     }
 
     /** Reserves a path that a negotiation agreed, on an equal route if there is one. */
-    public Path createPath(Flow direction, PathRecord agreed, long version, int queueClass, long nowNs) {
-        PathRecord.Builder record = agreed.toBuilder().setVersion(version);
+    public Path createPath(Flow direction, PathRecord agreed, long version, PathPolicy policy, long nowNs) {
+        PathRecord.Builder record = agreed.toBuilder().setVersion(version).setPolicy(policy);
         Route route = null;
         if (agreed.hasRoute()) {
-            route = routes.findOrAddRoute(agreed.getRoute(), queueClass, nowNs);
+            route = routes.findOrAddRoute(agreed.getRoute(), QueueClasses.fromPriority(policy.getPriority()), nowNs);
             if (route.isDormant) {
                 // The probes of a plan do not show that the domains will pass data.
                 route.clearVerification();

@@ -10,7 +10,8 @@ import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.state.Validity;
-import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.PathPolicies;
+import io.bulkhead.model.PathPolicy;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PathRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -131,16 +132,16 @@ final class Installer implements RouteVerifier.Listener<Update> {
 
     /** A path has the same version in both directions. */
     private List<Path> createPaths(Update update, Step.Agreed agreed, long nowNs) {
-        int queueClass = QueueClasses.fromPriority(update.spec.getPriority());
+        PathPolicy policy = PathPolicies.fromSpec(update.spec);
         List<Path> paths = new ArrayList<>(2);
         for (PathRecord record : agreed.newPaths()) {
             paths.add(context.paths.createPath(
-                    update.flow, record, context.parent.counters().issueVersion(), queueClass, nowNs));
+                    update.flow, record, context.parent.counters().issueVersion(), policy, nowNs));
         }
         Flow reverse = update.flow.getReverse();
         for (int index = 0; reverse != null && index < agreed.reversePaths().size(); index++) {
             paths.add(context.paths.createPath(
-                    reverse, agreed.reversePaths().get(index), paths.get(index).version, queueClass, nowNs));
+                    reverse, agreed.reversePaths().get(index), paths.get(index).version, policy, nowNs));
         }
         return paths;
     }

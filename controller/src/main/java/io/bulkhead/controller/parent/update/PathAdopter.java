@@ -12,6 +12,7 @@ import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.PathPolicies;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.match.PacketMatches;
@@ -267,7 +268,7 @@ final class PathAdopter {
             Path path = direction.findHeldPath(listed.getVersion());
             // The flow's next status brings the paths that the child placed.
             if (path == null && !Path.isChildVersion(direction, listed.getVersion())) {
-                path = addPath(direction, listed, nowNs);
+                path = addPath(direction, listed, revision, nowNs);
             }
             if (path != null && Retirer.isSelectable(path, true) && !path.isRouteFailed() && !paths.contains(path)) {
                 paths.add(path);
@@ -295,11 +296,15 @@ final class PathAdopter {
         return hasProvisionalKey(surveyed) && isKnown ? direction.getPathsRevision() : surveyed.getPathsRevision();
     }
 
-    private @Nullable Path addPath(Flow direction, SurveyedPath listed, long nowNs) {
+    private @Nullable Path addPath(Flow direction, SurveyedPath listed, long revision, long nowNs) {
         PathRecord.Builder record = PathRecord.newBuilder()
                 .setVersion(listed.getVersion())
                 .setBandwidthKbps(listed.getBandwidthKbps())
                 .setFirstLegId(listed.getFirstLegId());
+        // A switch shows less of a policy than the request does.
+        if (revision != direction.getRevision()) {
+            record.setPolicy(PathPolicies.normalize(listed.getPolicy()));
+        }
         RouteRecord route = findRoute(direction, listed);
         if (route != null) {
             record.setRoute(route);

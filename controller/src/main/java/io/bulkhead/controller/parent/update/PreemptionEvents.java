@@ -35,10 +35,11 @@ public final class PreemptionEvents {
         context.preemptionListener = listener;
     }
 
-    /** Returns whether {@code flow} is preemptible, and nothing else is about to change its paths. */
+    /** Returns whether {@code flow} and its paths are preemptible, and nothing else is about to change its paths. */
     public boolean canYield(Flow flow) {
         FlowTask task = FlowTask.of(flow);
         return flow.isPreemptible()
+                && !FlowRules.hasLivePath(flow, path -> !path.getPolicy().getIsPreemptible())
                 && !flow.isDeleteRequested()
                 && !task.isYielding
                 && (task.update == null || task.update.newPaths.isEmpty())

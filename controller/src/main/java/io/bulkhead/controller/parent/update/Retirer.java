@@ -7,6 +7,7 @@ import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathEditor;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.PathPolicies;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.IngressStatus;
@@ -236,7 +237,8 @@ final class Retirer {
     }
 
     private static PathRecord describeChildPath(PathRecord.Builder record, LivePath live) {
-        return record.setLatencyUs(live.getLatencyUs())
+        return record.setPolicy(PathPolicies.normalize(live.getPolicy()))
+                .setLatencyUs(live.getLatencyUs())
                 .setFirstLegId(live.getLegId())
                 .setNeedsNoStandby(live.getNeedsNoStandby())
                 .build();
