@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentFile {
     /** Raise it whenever an older release would misread the frames, or the controller's records in them. */
-    static final byte FORMAT_VERSION = 4;
+    static final byte FORMAT_VERSION = 5;
     /** Of release 0.2.0. */
     private static final byte OLDEST_FORMAT_VERSION = 1;
 

@@ -91,23 +91,23 @@ class DiskStoreTest {
     void refusesAnotherFormatVersionAndKeepsTheData() throws IOException {
         writeEntries(1, 10);
         CRC32C checksum = new CRC32C();
-        checksum.update(5);
+        checksum.update(6);
         Path segment = listSegments().get(0);
         Files.write(
                 segment,
                 ByteBuffer.allocate(9)
                         .putInt(1)
-                        .put((byte) 5)
+                        .put((byte) 6)
                         .putInt((int) checksum.getValue())
                         .array());
 
-        assertThatThrownBy(this::readContents).hasMessageContaining("format version 5");
+        assertThatThrownBy(this::readContents).hasMessageContaining("format version 6");
         assertThat(segment).exists();
     }
 
     /** Releases 0.2.0 and 0.3.0 wrote no version. Each release refuses an identity or a frame of a later one. */
     @ParameterizedTest
-    @ValueSource(strings = {"", "format=3 "})
+    @ValueSource(strings = {"", "format=3 ", "format=4 "})
     void marksTheDirectoryOfAnEarlierReleaseWithItsVersion(String prefix) throws IOException {
         CRC32C checksum = new CRC32C();
         checksum.update((prefix + IDENTITY).getBytes(StandardCharsets.UTF_8));
@@ -117,8 +117,8 @@ class DiskStoreTest {
 
         writeEntries(1, 10);
 
-        assertThat(identity).content().startsWith("format=4 " + IDENTITY);
-        assertThat(Files.readAllBytes(listSegments().get(0))[Integer.BYTES]).isEqualTo((byte) 4);
+        assertThat(identity).content().startsWith("format=5 " + IDENTITY);
+        assertThat(Files.readAllBytes(listSegments().get(0))[Integer.BYTES]).isEqualTo((byte) 5);
         assertThat(readContents().entries()).hasSize(1);
     }
 

@@ -60,6 +60,11 @@ record PreviousRelease(String version, Path directory) {
         return version.equals("0.2.0");
     }
 
+    /** Returns whether its links have no reservable rate, and its tokens no expiry. */
+    boolean precedesReservableRates() {
+        return List.of("0.2.0", "0.3.0", "0.4.0").contains(version);
+    }
+
     Path getBackupFile(String group) {
         return directory.resolve("backups").resolve(group);
     }
@@ -72,7 +77,9 @@ record PreviousRelease(String version, Path directory) {
     void createDeployment(Deployment deployment, int firstPort) throws IOException {
         runCommand(
                 "init", directory.resolve("network.json"), "--directory", deployment.root(), "--first-port", firstPort);
-        removeNewFields(deployment);
+        if (precedesReservableRates()) {
+            removeNewFields(deployment);
+        }
         if (isOldest()) {
             removeOpenFlowAuthorities(deployment);
         }

@@ -35,7 +35,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Follows the upgrade steps of the changelog on what each release left, while packets flow. */
 final class UpgradeIT {
     @ParameterizedTest(name = "version={0} restoresBackups={1}")
-    @CsvSource({"0.2.0, false", "0.2.0, true", "0.3.0, false", "0.3.0, true", "0.4.0, false", "0.4.0, true"})
+    @CsvSource({
+        "0.2.0, false",
+        "0.2.0, true",
+        "0.3.0, false",
+        "0.3.0, true",
+        "0.4.0, false",
+        "0.4.0, true",
+        "0.5.0, false",
+        "0.5.0, true"
+    })
     void keepsEveryFlowAndPacket(
             String version, boolean restoresBackups, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root)
             throws IOException, InterruptedException {
@@ -71,11 +80,13 @@ final class UpgradeIT {
                                     "now expire");
                 } else {
                     installCopy(client, installedFlows.get(0), 6_000);
-                    assertThat(
-                                    restoresBackups
-                                            ? runCommand("upgrade", "--directory", directory)
-                                            : upgradeFullLinks(client, directory))
-                            .contains("reserve 60%", "now expire");
+                    if (release.precedesReservableRates()) {
+                        assertThat(
+                                        restoresBackups
+                                                ? runCommand("upgrade", "--directory", directory)
+                                                : upgradeFullLinks(client, directory))
+                                .contains("reserve 60%", "now expire");
+                    }
                     assertSameRecords(client, release, restoresBackups);
                 }
                 assertThat(runCommand("upgrade", "--directory", directory)).isEmpty();

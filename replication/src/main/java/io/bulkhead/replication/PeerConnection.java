@@ -51,7 +51,7 @@ final class PeerConnection {
     }
 
     /** Raised with the format of the directory, so that an older replica gets no records that it would misread. */
-    private static final int PROTOCOL_VERSION = 4;
+    private static final int PROTOCOL_VERSION = 5;
 
     private static final int MAX_BODY_BYTES = 2 * RatisSettings.MAX_REQUEST_BYTES;
     private static final int TLS_RECORD_BYTES = 16_384;

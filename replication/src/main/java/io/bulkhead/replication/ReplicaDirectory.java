@@ -29,7 +29,7 @@ final class ReplicaDirectory implements Closeable {
     static final String DAMAGED_MARKER = "damaged";
 
     /** Raise it whenever an older release would misread the files, or the controller's records in them. */
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
 
     /** Of releases 0.2.0 and 0.3.0. */
     private static final int OLDEST_FORMAT_VERSION = 1;

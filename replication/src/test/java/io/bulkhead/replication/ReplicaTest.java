@@ -165,7 +165,7 @@ class ReplicaTest extends GroupFixture {
 
     /** Each release refuses the identity of a later format. */
     @ParameterizedTest
-    @ValueSource(strings = {"1", "2"})
+    @ValueSource(strings = {"1", "2", "3"})
     void marksTheDirectoryOfAnEarlierReleaseWithItsVersion(String format) throws Exception {
         group.startAll();
         group.commitValues(10);
@@ -177,7 +177,7 @@ class ReplicaTest extends GroupFixture {
         group.startAll();
 
         group.assertHoldsAllValues(group.get(0));
-        assertThat(identity).content().startsWith("format=3 ");
+        assertThat(identity).content().startsWith("format=4 ");
     }
 
     /** Heartbeats bypass Ratis, whose own timers would otherwise end the term. */
