@@ -4,6 +4,7 @@ import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.MeterLimit;
 import io.bulkhead.model.PacketMatch;
+import io.bulkhead.model.match.IpProtocols;
 import io.bulkhead.model.match.PacketMatches;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -87,6 +88,13 @@ public interface DataPlane {
         /** Returns {@code PacketMatch.receiver}, or 0. Matches that differ only in this share their entries and their meter. */
         public long getReceiver() {
             return packets == null ? 0 : packets.getReceiver();
+        }
+
+        /** Returns whether this is the reply direction of a TCP flow, which matches the source port. */
+        public boolean isTcpReply() {
+            return packets == null
+                    ? isSourcePort && protocol == IpProtocol.TCP
+                    : packets.getIsSourcePort() && packets.getIpProtocol() == IpProtocols.TCP;
         }
 
         public FlowMatch withReceiver(long receiver) {

@@ -23,6 +23,9 @@ public sealed interface RuleId {
     /** Takes packets from an access port to the entries of a flow that is not plain. */
     record ClassifierId(FlowMatch match) implements RuleId {}
 
+    /** Drops the TCP segments that would open a connection in a flow's reply direction. */
+    record SynFilterId() implements RuleId {}
+
     record ExitCounterId(int boundaryPort, int routeLabel) implements RouteRuleId {}
 
     /** Meters the probes of one route that ends in this domain. */

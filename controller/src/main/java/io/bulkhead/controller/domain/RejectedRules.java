@@ -12,6 +12,7 @@ import io.bulkhead.openflow.RuleId.IngressId;
 import io.bulkhead.openflow.RuleId.SegmentId;
 import io.bulkhead.openflow.RuleId.StreamHopId;
 import io.bulkhead.openflow.RuleId.StreamId;
+import io.bulkhead.openflow.RuleId.SynFilterId;
 import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.openflow.SwitchCapacity.RejectedRule;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -76,6 +77,11 @@ final class RejectedRules {
                                 flow.getSharedMatch().equals(classifier.match().withReceiver(0)))
                         .forEach(this::withdrawFlow);
             }
+        }
+        if (rules.stream().anyMatch(rule -> rule.id() instanceof SynFilterId)) {
+            List.copyOf(flows.getFlowsAt(switchNumber)).stream()
+                    .filter(flow -> flow.getSharedMatch().isTcpReply())
+                    .forEach(this::withdrawFlow);
         }
         if (rules.stream().anyMatch(rule -> rule.id() instanceof StreamId)) {
             hops.rejectStreamHops(nowNs);

@@ -67,6 +67,7 @@ public final class DesiredTables {
     private static final long FRAGMENT_SAMPLE_KEYS = INTERIOR_PORT_KEYS | 1L << 60;
     private static final long STRAY_TOKEN_SAMPLE_KEY = FRAGMENT_SAMPLE_KEYS | 1L << 59;
     private static final long LOOPBACK_KEY = STRAY_TOKEN_SAMPLE_KEY + 1;
+    private static final long SYN_FILTER_KEYS = LOOPBACK_KEY + 1;
     private static final long INGRESS_KEYS = 1L << 63;
     private static final long STANDBY_BIT = 1;
     private static final int PLAIN_KEY_SOURCE_COUNT = 1 << 12;
@@ -94,6 +95,7 @@ public final class DesiredTables {
     private final RateMeters rateMeters;
     private final InlineExits inlineExits;
     private final Classifiers classifiers;
+    private final SynFilter synFilter = new SynFilter(rules, SYN_FILTER_KEYS);
     private final RateStages stages;
     private final StreamReceivers receivers = new StreamReceivers();
     private final Long2ObjectOpenHashMap<Rule> countedEntriesByMeter = new Long2ObjectOpenHashMap<>();
@@ -300,6 +302,7 @@ public final class DesiredTables {
 
     public void putIngress(IngressRules ingress) {
         FlowMatch match = ingress.flow.match();
+        synFilter.putFlow(match);
         if (match.findStreamHeader() == null) {
             stageIngress(ingress);
         } else {
@@ -325,6 +328,7 @@ public final class DesiredTables {
         }
         rules.stage(key | STANDBY_BIT, null);
         rules.stage(key, null);
+        synFilter.removeFlow(match);
     }
 
     public void setPortBlocked(int switchPort, boolean isBlocked) {

@@ -35,6 +35,11 @@ final class IngressMatches {
     private static final int CLASSIFIER_PRIORITY = 202;
     private static final int SOURCE_PORT_CLASSIFIER_PRIORITY = 197;
 
+    static final int SYN_FILTER_PRIORITY = 197;
+
+    /** Puts the entries of TCP replies below the {@link SynFilter}. Those that releases before 0.6.0 wrote lack it. */
+    private static final int TCP_REPLY_PRIORITY_OFFSET = -3;
+
     /** It fits in a key of {@link DesiredTables}. Two of a million flows on one switch have the same with a chance of 2^-19. */
     static final int TAG_BIT_COUNT = 58;
 
@@ -48,7 +53,9 @@ final class IngressMatches {
         int priority = FlowMods.getPriority(entry);
         return switch (FlowMods.getTable(entry)) {
             case Pipeline.PORT_TABLE ->
-                priority == ACTIVE_PRIORITY || priority == ACTIVE_PRIORITY + SOURCE_PORT_PRIORITY_OFFSET;
+                priority == ACTIVE_PRIORITY
+                        || priority == ACTIVE_PRIORITY + SOURCE_PORT_PRIORITY_OFFSET
+                        || priority == ACTIVE_PRIORITY + SOURCE_PORT_PRIORITY_OFFSET + TCP_REPLY_PRIORITY_OFFSET;
             case Pipeline.HOP_TABLE -> priority == ACTIVE_PRIORITY;
             default -> false;
         };
@@ -95,7 +102,8 @@ final class IngressMatches {
                             packets.hasEthernet() ? packets.getEthernet().getEtherType() : Pipeline.IPV4);
         }
         int protocol = match.protocol() == IpProtocol.UDP ? IpProtocols.UDP : IpProtocols.TCP;
-        return new EntryWriter(Pipeline.PORT_TABLE, getPlainPriority(match, isActive), cookie)
+        return new EntryWriter(
+                        Pipeline.PORT_TABLE, getPlainPriority(match, isActive) + getTcpReplyOffset(match), cookie)
                 .match(Field.IN_PORT, source.getSwitchPort())
                 .match(Field.ETH_TYPE, Pipeline.IPV4)
                 .match(Field.IP_PROTO, protocol)
@@ -107,6 +115,10 @@ final class IngressMatches {
     private static int getPlainPriority(FlowMatch match, boolean isActive) {
         return (isActive ? ACTIVE_PRIORITY : STANDBY_PRIORITY)
                 + (match.isSourcePort() ? SOURCE_PORT_PRIORITY_OFFSET : 0);
+    }
+
+    private static int getTcpReplyOffset(FlowMatch match) {
+        return match.isTcpReply() ? TCP_REPLY_PRIORITY_OFFSET : 0;
     }
 
     private static Field getPortField(int protocol, boolean isSourcePort) {
@@ -134,7 +146,7 @@ final class IngressMatches {
         int pairIndex = index / countPerPair;
         EntryWriter entry = startIpClassifier(
                 source,
-                packets,
+                match,
                 packets.getSources(pairIndex / packets.getDestinationsCount()),
                 packets.getDestinations(pairIndex % packets.getDestinationsCount()));
         int protocol = packets.getIpProtocol();
@@ -147,8 +159,11 @@ final class IngressMatches {
         return finishClassifier(entry, source.getVlanId() != 0, tag);
     }
 
-    private static EntryWriter startIpClassifier(AccessPort source, PacketMatch packets, Prefix from, Prefix to) {
-        int priority = packets.getIsSourcePort() ? SOURCE_PORT_CLASSIFIER_PRIORITY : CLASSIFIER_PRIORITY;
+    private static EntryWriter startIpClassifier(AccessPort source, FlowMatch match, Prefix from, Prefix to) {
+        PacketMatch packets = requireNonNull(match.packets());
+        int priority = packets.getIsSourcePort()
+                ? SOURCE_PORT_CLASSIFIER_PRIORITY + getTcpReplyOffset(match)
+                : CLASSIFIER_PRIORITY;
         EntryWriter entry =
                 startClassifier(source, priority, source.getVlanId() != 0).match(Field.ETH_TYPE, Pipeline.IPV4);
         if (source.getVlanId() != 0) {
@@ -184,7 +199,8 @@ final class IngressMatches {
         IpProtocol protocol = findValue(Field.IP_PROTO, entry) == IpProtocols.UDP ? IpProtocol.UDP : IpProtocol.TCP;
         FlowMatch match =
                 new FlowMatch(source.getNumber(), findValue(Field.IPV4_DST, entry), protocol, port, sourcePort >= 0);
-        return FlowMods.getPriority(entry) == getPlainPriority(match, isActiveIngress(entry)) ? match : null;
+        int offset = FlowMods.getPriority(entry) - getPlainPriority(match, isActiveIngress(entry));
+        return offset == 0 || offset == getTcpReplyOffset(match) ? match : null;
     }
 
     /** Returns the match whose classifiers write {@code tag}, or null if {@code classifiers} does not show all of it. */

@@ -88,6 +88,7 @@ sealed class Rule permits Classifiers.Classifier {
                         || id instanceof RuleId.StreamHopId
                         || id instanceof RuleId.StreamId
                         || id instanceof RuleId.ClassifierId
+                        || id instanceof RuleId.SynFilterId
                         || id instanceof RuleId.IngressId);
     }
 

@@ -10,7 +10,7 @@
  *   <li>Table 0 classifies by port. It drops unknown VLAN tags and the packets of fenced switches, answers ARP for the
  *       gateway, and sends link tokens, neighbours' frames and fragments to the controller through meters. It has the
  *       ingress entries of plain flows, which have one TCP or UDP port between untagged hosts, and the classifiers of
- *       the others.
+ *       the others. Between the entries for destination ports and those for TCP replies, it drops connection requests.
  *   <li>Table 1 has the hops, by boundary port and route label, the ingress entries of classified flows, and the
  *       entries that pass only a plan's probes.
  *   <li>Table 2 swaps and pops segment labels, delivers endpoint and stream labels, returns loopback tokens, and sends

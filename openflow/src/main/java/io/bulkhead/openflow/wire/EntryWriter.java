@@ -30,6 +30,7 @@ public final class EntryWriter {
     public static final int VLAN_PRESENT = 0x1000;
 
     private static final int MAX_LENGTH = 256;
+    private static final long ONF_EXPERIMENTER_ID = 0x4f4e_4600L;
     private static final int NO_OFFSET = -1;
     private static final int MPLS_ETHER_TYPE = 0x8847;
     private static final int VLAN_ETHER_TYPE = 0x8100;
@@ -61,6 +62,15 @@ public final class EntryWriter {
 
     public EntryWriter matchVlan(int vlanId) {
         return match(Field.VLAN_VID, VLAN_PRESENT | vlanId);
+    }
+
+    /** Must be the last match field. */
+    public EntryWriter matchTcpFlags(int flags, int mask) {
+        writer.writeU32(Field.MASKED_TCP_FLAGS_HEADER)
+                .writeU32(ONF_EXPERIMENTER_ID)
+                .writeU16(flags)
+                .writeU16(mask);
+        return this;
     }
 
     public EntryWriter matchPrefix(Field field, Prefix prefix) {

@@ -34,6 +34,9 @@ public enum Field {
     /** A header holds the class, the field's number, a mask flag and, in its last byte, the value's length. */
     static final int HEADER_LENGTH = 4;
 
+    /** The one field of the experimenter class: number 42 of the ONF's extensions for OpenFlow 1.3, with a mask. */
+    static final long MASKED_TCP_FLAGS_HEADER = 0xffff_5508L;
+
     private static final int MASK_FLAG = 1 << 8;
     private static final int NUMBER_SHIFT = 9;
     private static final long BASIC_CLASS = 0x8000_0000L;
@@ -59,9 +62,9 @@ public enum Field {
         this.length = length;
     }
 
-    /** Returns whether {@code header} is that of one of these fields, with or without a mask. */
+    /** Returns whether {@code header} is that of one of these fields, with or without a mask, or of the TCP flags. */
     static boolean isKnown(long header) {
-        return findField(header) != null;
+        return findField(header) != null || header == MASKED_TCP_FLAGS_HEADER;
     }
 
     private static @Nullable Field findField(long header) {
