@@ -113,6 +113,15 @@ class FlowApiTest extends GatewayTestBase {
     }
 
     @Test
+    void rejectsDuplicatedFragments() throws Exception {
+        String duplicated = SPEC_JSON.replace("{", "{\"protection\": \"one_plus_one\",");
+        String fragments = duplicated.replace("{", "{\"allow_fragments\": true,");
+
+        assertProblem(cluster.send("PUT", "/v1/flows/f1", fragments), 400, "protection", "one_plus_one");
+        assertThat(cluster.send("PUT", "/v1/flows/f1", duplicated).getStatus()).isEqualTo(202);
+    }
+
+    @Test
     void leavesIfMatchAnyToParent() throws Exception {
         cluster.send("PUT", "/v1/flows/f1", SPEC_JSON);
         int readCount = cluster.parent.getSequenceRequestCount();

@@ -90,7 +90,7 @@ public final class UpgradeCommand implements Callable<Integer> {
         Map<String, Long> unlimitedLinksKbps;
         try (NetworkUpdate update = new NetworkUpdate(deployment)) {
             planUpdate(update, deployment, network);
-            checkChanges(update, deployment);
+            checkChanges(update, deployment, network);
             unlimitedLinksKbps = update.getUnlimitedLinksKbps();
         }
         network = choice.chooseRates(network, unlimitedLinksKbps, output);
@@ -131,15 +131,20 @@ public final class UpgradeCommand implements Callable<Integer> {
         }
     }
 
-    private static void checkChanges(NetworkUpdate update, Deployment deployment) {
-        for (InventoryChange change : Iterables.concat(update.getChanges().values())) {
-            boolean isNewLimit = update.getUnlimitedLinksKbps().containsKey(change.id())
-                    && change.detail().matches("reservable_kbps [^,]*");
-            if (!isNewLimit && !isContractChange(change)) {
-                throw new IllegalArgumentException(deployment.getNetworkFile() + " differs from the running network ("
-                        + change + "); use 'bulkhead network apply' first");
+    private static void checkChanges(NetworkUpdate update, Deployment deployment, Network network) {
+        update.getChanges().forEach((group, changes) -> {
+            for (InventoryChange change : changes) {
+                boolean isNewLimit = update.getUnlimitedLinksKbps().containsKey(change.id())
+                        && change.detail().matches("reservable_kbps [^,]*");
+                // Before 0.6.0, only the domains had what these fields derive from.
+                boolean isNewCopy = !network.hasDomain(group)
+                        && (change.id().equals("host_mtu") || change.detail().matches("vlan_group  -> [^,]*"));
+                if (!isNewLimit && !isNewCopy && !isContractChange(change)) {
+                    throw new IllegalArgumentException(deployment.getNetworkFile()
+                            + " differs from the running network (" + change + "); use 'bulkhead network apply' first");
+                }
             }
-        }
+        });
     }
 
     private static boolean isContractChange(InventoryChange change) {

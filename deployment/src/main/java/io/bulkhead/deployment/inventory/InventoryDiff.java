@@ -45,6 +45,11 @@ public final class InventoryDiff {
         List<InventoryChange> changes = compare(indexElements(previous), indexElements(next));
         compareSetting("audit_log_mib", formatAuditLogLimit(previous), formatAuditLogLimit(next), changes);
         compareSetting("plan_budget", formatPlanBudget(previous), formatPlanBudget(next), changes);
+        compareSetting(
+                "host_mtu",
+                Integer.toString(Network.getHostMtu(previous)),
+                Integer.toString(Network.getHostMtu(next)),
+                changes);
         return changes;
     }
 

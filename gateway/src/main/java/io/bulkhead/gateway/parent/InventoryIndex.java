@@ -5,6 +5,7 @@ import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SharedSrlg;
+import io.bulkhead.model.network.Network;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -102,5 +103,9 @@ public final class InventoryIndex {
     private static String getId(Int2ObjectMap<String> ids, int number) {
         String id = ids.get(number);
         return id != null ? id : "#" + number;
+    }
+
+    public int getHostMtu() {
+        return Network.getHostMtu(getInventory());
     }
 }

@@ -9,6 +9,8 @@ import io.bulkhead.gateway.http.ChangeSender;
 import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.http.ProblemException.Problem;
 import io.bulkhead.gateway.http.RequestObject;
+import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.model.DeliveryRules;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecJson;
 import io.bulkhead.model.FlowSpecs;
@@ -55,10 +57,12 @@ public final class FlowChanges {
 
     private record Batch(List<BatchItem> items, Submit submit) {}
 
+    private final ParentLink parent;
     private final ChangeSender sender;
     private final SharedUsage batchBytes = new SharedUsage();
 
-    public FlowChanges(ChangeSender sender) {
+    public FlowChanges(ParentLink parent, ChangeSender sender) {
+        this.parent = parent;
         this.sender = sender;
     }
 
@@ -82,7 +86,12 @@ public final class FlowChanges {
 
     private Future<?> putFlow(ApiRequest request) {
         String id = request.getPathId("id");
-        return submitChange(request, id, FlowChange.newBuilder().setPut(parseSpec(id, request.parseBody())));
+        return submitChange(
+                request,
+                id,
+                FlowChange.newBuilder()
+                        .setPut(parsePut(
+                                id, request.parseBody(), parent.getInventory().getHostMtu())));
     }
 
     private Future<?> deleteFlow(ApiRequest request) {
@@ -133,7 +142,8 @@ public final class FlowChanges {
         }
         request.requireResponseCapacity();
         batchBytes.addAmount(request.getOwner(), request.getBodyLength());
-        return request.runOnWorker(() -> parseBatch(request.parseObject("requests", "dry_run")))
+        int hostMtu = parent.getInventory().getHostMtu();
+        return request.runOnWorker(() -> parseBatch(request.parseObject("requests", "dry_run"), hostMtu))
                 .compose(batch -> sender.submitFlowChanges(request, batch.submit())
                         .<Supplier<Object>>map(
                                 (List<Outcome> outcomes) -> () -> mergeResults(batch, outcomes.iterator())))
@@ -142,7 +152,7 @@ public final class FlowChanges {
                 .compose(request::sendLargeJson);
     }
 
-    private static Batch parseBatch(RequestObject body) {
+    private static Batch parseBatch(RequestObject body, int hostMtu) {
         JsonNode requests = body.getNode("requests");
         if (!requests.isArray()) {
             throw body.createError("requests", "must be an array");
@@ -160,7 +170,8 @@ public final class FlowChanges {
             try {
                 submit.addChanges(parseChange(
                         id,
-                        new RequestObject("requests[" + items.size() + "]", entry, "op", "id", "flow", "if_revision")));
+                        new RequestObject("requests[" + items.size() + "]", entry, "op", "id", "flow", "if_revision"),
+                        hostMtu));
                 items.add(new BatchItem(id, null));
             } catch (InvalidFieldException e) {
                 items.add(new BatchItem(id, new ProblemException(400, e)));
@@ -169,10 +180,10 @@ public final class FlowChanges {
         return new Batch(items, submit.build());
     }
 
-    private static FlowChange parseChange(String id, RequestObject entry) {
+    private static FlowChange parseChange(String id, RequestObject entry, int hostMtu) {
         FlowChange.Builder change = FlowChange.newBuilder();
         switch (entry.getText("op")) {
-            case "put" -> change.setPut(parseSpec(id, entry.getNode("flow")));
+            case "put" -> change.setPut(parsePut(id, entry.getNode("flow"), hostMtu));
             case "delete" -> change.setDelete(FlowSpecs.validateId("id", entry.getText("id")));
             default -> throw entry.createError("op", "must be put or delete");
         }
@@ -182,8 +193,18 @@ public final class FlowChanges {
         return change.build();
     }
 
+    /** As {@link #parseSpec}, and applies the {@link DeliveryRules}. */
+    static FlowSpec parsePut(String id, JsonNode node, int hostMtu) {
+        FlowSpec spec = parseSpec(id, node);
+        InvalidFieldException error = DeliveryRules.findError(spec, hostMtu);
+        if (error != null) {
+            throw error;
+        }
+        return spec;
+    }
+
     /** {@code node} may omit the ID. */
-    static FlowSpec parseSpec(String id, JsonNode node) {
+    private static FlowSpec parseSpec(String id, JsonNode node) {
         if (node instanceof ObjectNode object && !object.hasNonNull("id")) {
             object.put("id", id);
         }

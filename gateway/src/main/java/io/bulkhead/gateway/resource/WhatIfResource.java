@@ -50,7 +50,10 @@ public final class WhatIfResource {
     }
 
     private Future<?> tryFlow(ApiRequest request) {
-        FlowSpec spec = FlowChanges.parseSpec(request.getPathId("id"), request.parseBody());
+        FlowSpec spec = FlowChanges.parsePut(
+                request.getPathId("id"),
+                request.parseBody(),
+                parent.getInventory().getHostMtu());
         return sender.queueQuery(
                         request,
                         OperationQuery.newBuilder()

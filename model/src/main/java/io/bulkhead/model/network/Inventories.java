@@ -29,7 +29,9 @@ public record Inventories(ParentInventory parent, List<DomainInventory> domains)
 
     /** Returns an inventory without elements that has the settings of {@code source}. */
     public static ParentInventory.Builder copySettings(ParentInventory source) {
-        ParentInventory.Builder copy = ParentInventory.newBuilder().setAuditLogMib(source.getAuditLogMib());
+        ParentInventory.Builder copy = ParentInventory.newBuilder()
+                .setAuditLogMib(source.getAuditLogMib())
+                .setHostMtu(source.getHostMtu());
         return source.hasPlanBudget() ? copy.setPlanBudget(source.getPlanBudget()) : copy;
     }
 }

@@ -37,7 +37,7 @@ final class InventorySplitter {
 
     InventorySplitter(Network network) {
         this.network = network;
-        parent.setAuditLogMib(network.auditLogMib());
+        parent.setAuditLogMib(network.auditLogMib()).setHostMtu(encodeHostMtu());
         network.planBudget().ifPresent(parent::setPlanBudget);
     }
 
@@ -72,7 +72,7 @@ final class InventorySplitter {
         domains.add(DomainInventory.newBuilder()
                 .setId(domain.id())
                 .setLegIdKey(legIdKey)
-                .setHostMtu(network.hostMtu() == Network.DEFAULT_HOST_MTU ? 0 : network.hostMtu()));
+                .setHostMtu(encodeHostMtu()));
     }
 
     private void addSwitch(Switch element) {
@@ -157,6 +157,10 @@ final class InventorySplitter {
                 List.of(endpoint.switchId(), endpoint.port(), endpoint.lan().vlanId()));
         network.endpoints()
                 .forEach(endpoint -> addEndpoint(endpoint, portGroups.apply(endpoint), vlanGroups.apply(endpoint)));
+    }
+
+    private int encodeHostMtu() {
+        return network.hostMtu() == Network.DEFAULT_HOST_MTU ? 0 : network.hostMtu();
     }
 
     /** Maps an endpoint to the least ID of those with its key, or to an empty string if no other has that. */

@@ -1,6 +1,7 @@
 package io.bulkhead.model.network;
 
 import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.Prefix;
 import io.bulkhead.model.match.PrefixMap;
 import io.bulkhead.model.match.Prefixes;
@@ -126,6 +127,10 @@ public final class Network {
 
     public Network withHostMtu(int sizeBytes) {
         return new Network(domains, switches, links, endpoints, auditLogMib, planBudget, sizeBytes);
+    }
+
+    public static int getHostMtu(ParentInventory inventory) {
+        return inventory.getHostMtu() == 0 ? DEFAULT_HOST_MTU : inventory.getHostMtu();
     }
 
     public static int getHostMtu(DomainInventory inventory) {
