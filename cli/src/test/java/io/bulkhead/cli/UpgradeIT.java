@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.ClientConfig;
 import io.bulkhead.client.Flow;
@@ -21,9 +22,11 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.io.JsonFiles;
 import io.bulkhead.transport.PortAllocator;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -109,10 +112,23 @@ final class UpgradeIT {
         installedFlows.stream()
                 .filter(FlowSpec::getBidirectional)
                 .forEach(flow -> expectedDirections.add(flow.getId() + " reverse"));
-        assertThat(JsonFiles.readLines(
-                        root.resolve("paths.jsonl"),
-                        path -> path.getString("id") + (path.has("reverse") ? " reverse" : "")))
+        assertThat(listDistinctRoutings(root.resolve("paths.jsonl")))
+                .map(routing -> routing.get("id").asText() + (routing.has("reverse") ? " reverse" : ""))
                 .containsExactlyInAnyOrderElementsOf(expectedDirections);
+    }
+
+    /** An entry that moves to another priority exists twice for a moment, which the trace shows as a standby equal to the active path. */
+    private static Set<JsonNode> listDistinctRoutings(Path traceFile) throws IOException {
+        Set<JsonNode> routings = new HashSet<>();
+        for (String line : Files.readAllLines(traceFile)) {
+            ObjectNode routing = new JsonMapper().readValue(line, ObjectNode.class);
+            routing.remove("t_us");
+            if (routing.get("standby").equals(routing.get("active"))) {
+                routing.putNull("standby");
+            }
+            routings.add(routing);
+        }
+        return routings;
     }
 
     /** Reserves 70% of some links, so that the operator must choose. Returns the output of the upgrade. */
@@ -150,7 +166,12 @@ final class UpgradeIT {
                 Directories.deleteTree(servers.deployment.getProcess(replica).getDataDirectory());
             }
             for (String replica : group.equals("parent") ? replicas : replicas.subList(0, 1)) {
-                runCommand("restore", servers.deployment.getProcess(replica).path(), release.getBackupFile(group));
+                // The archive has no keys, so the deployment was initialized again.
+                runCommand(
+                        "restore",
+                        servers.deployment.getProcess(replica).path(),
+                        release.getBackupFile(group),
+                        "--other-deployment=" + !release.precedesReservableRates());
             }
         }
     }
