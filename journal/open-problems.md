@@ -113,10 +113,9 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - At 6e3887ef, one run of `small` `domain-leader-isolate-from-parent` ended with a pending flow and 3 false refusals, and `wolders` `fiber-cut-partition` took
   413 ms against 295 without the partition. The first two runs overlapped on one machine. Neither result is traced.
 - Changes to the controllers shift the seeds' schedules, so a pinned seed soon stops replaying its fault.
-- Overloaded runs end with `flow_missing`, [probably because the final listing fails](bugs/bug-slow-large-reroutes.md). One such run of `regions-large` logged that failure.
-  A model-made tester overloaded 25,000 flows on one core for 105 s, and afterwards both gateways listed every acknowledged flow.
+- Overloaded runs end with `flow_missing` when the final listing fails. In [a smaller run](runs-at-the-limits.md) the disks had every acknowledged flow.
 - One overloaded lab run had 709 `packet_crossed_failed_link`. The lab may have applied the cut late in some partitions; that is not traced.
-- The plans' bound on the parent's heap rests on an estimate of 3.5 KiB for each entry. No run has reached the flow limit with plans.
+- The plans' bound on the parent's heap rests on an estimate of 3.5 KiB for each entry. [One run](runs-at-the-limits.md) with short routes and a heap of 1 GiB stayed well below it.
 
 ## Refusals and large blackholes
 

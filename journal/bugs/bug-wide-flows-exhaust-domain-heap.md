@@ -10,6 +10,7 @@
 It replaces the separate count of `exclude_domains`, which no domain's limit included. The import's check now also counts the receivers that a row adds to a stored stream.
 
 A weight alone would have left a stuck domain stuck, since its log has the flows. So a classifier compiles its entry on demand, and a comparison with the switch keeps no copy of each entry as a key. The limit of a table read follows the heap.
+A domain that 0.5.0 had left unreachable with 15,000 such flows installed all of them 41 s after a restart with this version.
 
 **What failed.** The first weights let a diverse stream with 16 receivers of 41 characters count as 16 flows. A run that filled a default domain with them never settled: a leader had 282 MB live with 30,256 of its 64,848 receivers.
 Names now weigh twice as much, and a diverse stream pays for its routes. The same run showed audits busy with hashing, because the first comparison built an entry's deletion at each probe of its set.
