@@ -7,6 +7,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +46,7 @@ public final class PremisePool {
     }
 
     /** Oldest first. */
-    private final Map<PremiseScope, List<Entry>> entriesByScope = new HashMap<>();
+    private final Map<PremiseScope, NavigableMap<Long, List<Entry>>> entriesByScope = new HashMap<>();
 
     private final List<Entry> entries = new ArrayList<>();
     private final List<Entry> unpublished = new ArrayList<>();
@@ -53,11 +56,19 @@ public final class PremisePool {
         for (Premise premise : shortage.premises) {
             PremiseScope scope = premise.isCapacityLimited() ? premise.scope() : null;
             if (scope != null && premise.reachability() != null) {
-                unpublished.add(new Entry(scope, premise.requireLatencies(), rank));
+                addPremise(scope, premise.requireLatencies(), rank);
             }
             if (scope != null) {
-                unpublished.add(new Entry(scope, premise.getWeakest(), rank));
+                addPremise(scope, premise.getWeakest(), rank);
             }
+        }
+    }
+
+    /** A flow without credits can use no link that the lender could not, whatever the lender's credits. */
+    private void addPremise(PremiseScope scope, Premise premise, int rank) {
+        unpublished.add(new Entry(scope, premise, rank));
+        if (!scope.credits().isEmpty()) {
+            unpublished.add(new Entry(scope.omitCredits(), premise, rank));
         }
     }
 
@@ -75,7 +86,7 @@ public final class PremisePool {
     }
 
     private void insertEntry(Entry added, long nowNs) {
-        List<Entry> siblings = entriesByScope.computeIfAbsent(added.scope, scope -> new ArrayList<>(2));
+        List<Entry> siblings = entriesByScope.computeIfAbsent(getKey(added.scope), scope -> new TreeMap<>()).computeIfAbsent(added.scope.bandwidthKbps(), unused -> new ArrayList<>(2));
         for (Entry sibling : siblings) {
             if (sibling.conditionId == added.conditionId) {
                 sibling.minRank = Math.min(sibling.minRank, added.minRank);
@@ -93,8 +104,16 @@ public final class PremisePool {
 
     private void removeEntry(Entry entry) {
         entry.isRemoved = true;
-        entriesByScope.computeIfPresent(
-                entry.scope, (scope, siblings) -> siblings.remove(entry) && siblings.isEmpty() ? null : siblings);
+        entriesByScope.computeIfPresent(getKey(entry.scope), (key, byBandwidth) -> {
+            byBandwidth.computeIfPresent(
+                    entry.scope.bandwidthKbps(),
+                    (unused, siblings) -> siblings.remove(entry) && siblings.isEmpty() ? null : siblings);
+            return byBandwidth.isEmpty() ? null : byBandwidth;
+        });
+    }
+
+    private static PremiseScope getKey(PremiseScope scope) {
+        return Objects.requireNonNullElse(scope.omitBandwidth(), scope);
     }
 
     /** Returns whether {@link #publishPremises} has anything to do. */
@@ -109,9 +128,12 @@ public final class PremisePool {
     /** Returns the latest premise of {@code scope} that a flow of {@code rank} may use and that satisfies {@code predicate}. */
     @Nullable
     Premise findPremise(PremiseScope scope, int rank, Predicate<Premise> predicate) {
-        for (Entry entry : Lists.reverse(entriesByScope.getOrDefault(scope, List.of()))) {
-            if (entry.isTrue && entry.minRank <= rank && predicate.test(entry.premise)) {
-                return entry.premise;
+        NavigableMap<Long, List<Entry>> byBandwidth = entriesByScope.get(getKey(scope));
+        for (List<Entry> siblings : byBandwidth == null ? List.<List<Entry>>of() : byBandwidth.headMap(scope.bandwidthKbps(), true).descendingMap().values()) {
+            for (Entry entry : Lists.reverse(siblings)) {
+                if (entry.isTrue && entry.minRank <= rank && predicate.test(entry.premise)) {
+                    return entry.premise;
+                }
             }
         }
         return null;

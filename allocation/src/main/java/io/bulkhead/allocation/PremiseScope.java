@@ -23,6 +23,25 @@ record PremiseScope(
         int endGroup,
         LongList credits,
         List<String> excludedDomains) {
+    PremiseScope omitCredits() {
+        return new PremiseScope(
+                domain, bandwidthKbps, rules, isBidirectional, false, hasSource, endGroup, LongList.of(), excludedDomains);
+    }
+
+    /** Returns this scope with the IDs of its credited legs in place of its load, or null unless it may use those legs at any load. */
+    @Nullable
+    PremiseScope omitBandwidth() {
+        LongList legIds = new LongArrayList(credits.size() / 2);
+        for (int index = 0; index < credits.size(); index += 2) {
+            if (!keepsReservations || credits.getLong(index + 1) < bandwidthKbps) {
+                return null;
+            }
+            legIds.add(credits.getLong(index));
+        }
+        return new PremiseScope(
+                domain, 0, rules, isBidirectional, keepsReservations, hasSource, endGroup, legIds, excludedDomains);
+    }
+
     /** Returns null if the child's answers depend on other flows' paths, or on paths that it has placed itself. */
     static @Nullable PremiseScope findScope(RequestFactory requests, TopologyView view, int domain) {
         Demand demand = requests.demand();
