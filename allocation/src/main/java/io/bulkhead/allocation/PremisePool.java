@@ -86,7 +86,9 @@ public final class PremisePool {
     }
 
     private void insertEntry(Entry added, long nowNs) {
-        List<Entry> siblings = entriesByScope.computeIfAbsent(getKey(added.scope), scope -> new TreeMap<>()).computeIfAbsent(added.scope.bandwidthKbps(), unused -> new ArrayList<>(2));
+        List<Entry> siblings = entriesByScope
+                .computeIfAbsent(getKey(added.scope), scope -> new TreeMap<>())
+                .computeIfAbsent(added.scope.bandwidthKbps(), unused -> new ArrayList<>(2));
         for (Entry sibling : siblings) {
             if (sibling.conditionId == added.conditionId) {
                 sibling.minRank = Math.min(sibling.minRank, added.minRank);
@@ -129,7 +131,12 @@ public final class PremisePool {
     @Nullable
     Premise findPremise(PremiseScope scope, int rank, Predicate<Premise> predicate) {
         NavigableMap<Long, List<Entry>> byBandwidth = entriesByScope.get(getKey(scope));
-        for (List<Entry> siblings : byBandwidth == null ? List.<List<Entry>>of() : byBandwidth.headMap(scope.bandwidthKbps(), true).descendingMap().values()) {
+        for (List<Entry> siblings : byBandwidth == null
+                ? List.<List<Entry>>of()
+                : byBandwidth
+                        .headMap(scope.bandwidthKbps(), true)
+                        .descendingMap()
+                        .values()) {
             for (Entry entry : Lists.reverse(siblings)) {
                 if (entry.isTrue && entry.minRank <= rank && predicate.test(entry.premise)) {
                     return entry.premise;

@@ -25,7 +25,15 @@ record PremiseScope(
         List<String> excludedDomains) {
     PremiseScope omitCredits() {
         return new PremiseScope(
-                domain, bandwidthKbps, rules, isBidirectional, false, hasSource, endGroup, LongList.of(), excludedDomains);
+                domain,
+                bandwidthKbps,
+                rules,
+                isBidirectional,
+                false,
+                hasSource,
+                endGroup,
+                LongList.of(),
+                excludedDomains);
     }
 
     /** Returns this scope with the IDs of its credited legs in place of its load, or null unless it may use those legs at any load. */

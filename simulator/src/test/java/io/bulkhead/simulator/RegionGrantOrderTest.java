@@ -14,7 +14,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegionGrantOrderTest {
     /**
@@ -46,9 +45,8 @@ class RegionGrantOrderTest {
         assertThat(flows).map(fixture::isForwarding).containsExactly(true, true, false);
     }
 
-    /** The top group hears of the urgent flow only once its region has found d full, and has granted the detour by then. */
+    /** The region hands the urgent flow up only once it has found d full. The top group could grant the detour before that. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowThatLeavesItsRegionPrecedesALessUrgentOneOfTheTopGroup() {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST,

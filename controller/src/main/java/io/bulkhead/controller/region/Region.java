@@ -69,6 +69,7 @@ public final class Region implements Uplink.Child {
     private final InheritedRoutes routes;
     private final FailedRouteRemover failedRouteRemover;
     private final InheritedFlows flows;
+    private final RepairAnnouncer repairs;
 
     private final ObservationRelay relay;
     private final FaultRelay faults;
@@ -107,6 +108,7 @@ public final class Region implements Uplink.Child {
         PinnedRegionLegs pinnedLegs = new PinnedRegionLegs(context, store);
         requests = new ParentRequests(context, legs, pinnedLegs, holds, report);
         routes = new InheritedRoutes(context, store, legs, report);
+        repairs = new RepairAnnouncer(context, report);
         failedRouteRemover = new FailedRouteRemover(context, routes);
         context.failures()
                 .notices
@@ -250,6 +252,7 @@ public final class Region implements Uplink.Child {
 
     /** Runs after the parent's own planner, and before the step's messages to the children are sent. Returns whether searches remain. */
     public boolean serveParent(boolean maySendHello, long nowNs) {
+        repairs.announceChanges();
         flows.reviewFlows(nowNs);
         boolean hasMore = requests.advanceRequests(nowNs);
         ParentSession session = uplink.findOpenSession();
