@@ -7,6 +7,7 @@ import io.bulkhead.routing.BoundaryTopology;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,29 @@ public final class CapacityDeficit {
                         .toList(),
                 fullDomains,
                 isSameTopology ? refusal : null);
+    }
+
+    /** Returns the same premises, for a search that no longer avoids the domains that satisfy {@code isAdmitted}. */
+    public CapacityDeficit admitDomains(IntPredicate isAdmitted) {
+        if (problem == null || problem.options.avoidedDomains().stream().noneMatch(isAdmitted)) {
+            return this;
+        }
+        BitSet avoidedDomains = new BitSet();
+        problem.options.avoidedDomains().stream().filter(isAdmitted.negate()).forEach(avoidedDomains::set);
+        Options old = problem.options;
+        Options options = new Options(
+                old.heldPaths(),
+                old.survivor(),
+                old.singlePath(),
+                avoidedDomains,
+                old.avoidedLinks(),
+                old.keepsReservations());
+        return new CapacityDeficit(
+                new Problem(problem.requests, options, problem.isForPair, problem.srlgConflicts, problem.hints),
+                cut,
+                premises,
+                fullDomains,
+                null);
     }
 
     /**

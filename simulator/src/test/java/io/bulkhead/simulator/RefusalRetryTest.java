@@ -9,7 +9,11 @@ import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.OperationCommand;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.simulator.OperationsClient.Target;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.allocation.ReserveReader;
 import io.bulkhead.simulator.runtime.Conditions;
@@ -166,6 +170,54 @@ class RefusalRetryTest {
                 .isLessThan(1_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"drain link", "drain domain", "release domain"})
+    void changeOfPolicyKeepsTheProofsThatItDoesNotAffect(String change) {
+        ChainFixture fixture = new ChainFixture("100 a b e", "200 s b t", "200 a x y");
+        fixture.putFlow(fixture.createFlow("s", "t").setBandwidthKbps(10 * BANDWIDTH_KBPS), 300);
+        List<FlowSpec> refused = putFlows(fixture, 5, 1_000);
+        List<Reserve> reserves = recordReserves(fixture, "b");
+
+        if (change.equals("release domain")) {
+            fixture.quarantineDomain("x");
+            fixture.cluster.getOperator().releaseDomain("x");
+        } else {
+            Target target = change.equals("drain link")
+                    ? new Target(Element.Kind.LINK, fixture.getWire("a-x").link().id(), null)
+                    : new Target(Element.Kind.DOMAIN, "x", null);
+            setDrained(fixture, target, true);
+            setDrained(fixture, target, false);
+        }
+        fixture.runForMs(1_000);
+
+        assertThat(refused).noneMatch(fixture::isForwarding);
+        assertThat(reserves).isEmpty();
+        assertThat(fixture.getParentMetric("bulkhead_retries_total")).isZero();
+    }
+
+    /** The proof from before the release says nothing about x. */
+    @Test
+    void capacityThatIsFreedInAReleasedDomainIsUsed() {
+        ChainFixture fixture = new ChainFixture("100 a b e", "200 s b t", "200 a x e", "200 u x v");
+        fixture.putFlow(fixture.createFlow("s", "t").setBandwidthKbps(10 * BANDWIDTH_KBPS), 300);
+        FlowSpec wide = fixture.putFlow(fixture.createFlow("u", "v").setBandwidthKbps(10 * BANDWIDTH_KBPS), 300);
+        fixture.quarantineDomain("x");
+        FlowSpec refused = putFlows(fixture, 1, 1_000).get(0);
+        fixture.cluster.getOperator().releaseDomain("x");
+        fixture.runForMs(1_000);
+
+        fixture.deleteFlow(wide, 1_000);
+
+        assertThat(fixture.isRoutedThrough(refused, "x")).isTrue();
+    }
+
+    private static void setDrained(ChainFixture fixture, Target target, boolean isDrained) {
+        OperationCommand.Builder command =
+                OperationCommand.newBuilder().setSetDrain(OperationsClient.createChange(target, isDrained));
+        fixture.cluster.getOperator().sendRequest(GatewayMessage.newBuilder().setCommand(command), reply -> {});
+        fixture.runForMs(500);
+    }
+
     @Test
     void retryDoesNotRepeatRequestsWhoseRejectionsStillHold() {
         ChainFixture fixture = new ChainFixture("100 a b e", "200 a c e", "200 s b t", "200 u c v");
@@ -194,6 +246,19 @@ class RefusalRetryTest {
                 .allMatch(flow -> fixture.getRecord(flow).getRefusal().getReason() == RefusalReason.NO_CAPACITY);
         fixture.deleteFlow(wide, 1_000);
         assertThat(borrowers).allMatch(fixture::isForwarding);
+    }
+
+    @Test
+    void widerFlowBorrowsARejection() {
+        ChainFixture fixture = new ChainFixture("100 a b e", "200 s b t");
+        fixture.putFlow(fixture.createFlow("s", "t").setBandwidthKbps(10 * BANDWIDTH_KBPS), 300);
+        putFlows(fixture, 1, 1_000);
+        List<Reserve> reserves = recordReserves(fixture, "b");
+
+        FlowSpec wide = fixture.putFlow(fixture.createFlow("a", "e").setBandwidthKbps(2 * BANDWIDTH_KBPS), 1_000);
+
+        assertThat(fixture.getRecord(wide).getRefusal().getReason()).isEqualTo(RefusalReason.NO_CAPACITY);
+        assertThat(reserves).isEmpty();
     }
 
     @Test

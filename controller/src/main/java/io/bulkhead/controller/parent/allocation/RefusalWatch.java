@@ -140,7 +140,6 @@ public final class RefusalWatch<T extends Demand> {
     private final long[] @Nullable [] availableKbps = new long[Ranks.COUNT][];
 
     private long nextScanNs;
-    private long scannedPolicyVersion;
     private long recheckCount;
 
     public RefusalWatch(ParentContext parent, Allocator<T> allocator, Listener<T> listener) {
@@ -223,10 +222,9 @@ public final class RefusalWatch<T extends Demand> {
 
     /** Tests the refusals, if that is due, and searches up to {@code maxCount} again. It must precede the step's searches. */
     public void scanRefusals(int maxCount, long nowNs) {
-        if (nowNs < nextScanNs && scannedPolicyVersion == changes.getPolicyVersion()) {
+        if (nowNs < nextScanNs) {
             return;
         }
-        scannedPolicyVersion = changes.getPolicyVersion();
         entries.removeIf(Entry::hasEnded);
         nextScanNs = nowNs + Math.max(MIN_SCAN_INTERVAL_NS, entries.size() * SCAN_INTERVAL_PER_ENTRY_NS);
         if (pool.hasPremises()) {
@@ -240,7 +238,7 @@ public final class RefusalWatch<T extends Demand> {
             if (entry.demand.state != State.REFUSED) {
                 continue;
             }
-            if (isObsolete(entry, nowNs) || (hasLapsed(entry) && !isBlocked(entry.demand))) {
+            if (nowNs >= entry.expiryNs || (hasLapsed(entry) && !isBlocked(entry.demand))) {
                 entry.lapsedNs = Math.min(entry.lapsedNs, nowNs);
                 lapsed.add(entry);
             } else {
@@ -252,10 +250,6 @@ public final class RefusalWatch<T extends Demand> {
             }
         }
         startRechecks(lapsed, maxCount, nowNs);
-    }
-
-    private boolean isObsolete(Entry<T> entry, long nowNs) {
-        return nowNs >= entry.expiryNs || changes.getPolicyVersion() > entry.seenVersion;
     }
 
     private boolean isBlocked(T demand) {
@@ -303,11 +297,10 @@ public final class RefusalWatch<T extends Demand> {
     }
 
     private boolean tryStartRetry(Entry<T> entry, long nowNs) {
-        boolean isNewPolicy = changes.getPolicyVersion() > entry.seenVersion;
-        if (isNewPolicy || (nowNs >= entry.expiryNs && limits.tryAdmitExpiry())) {
+        if (nowNs >= entry.expiryNs && limits.tryAdmitExpiry()) {
             limits.admitSearch(-1);
             // A child that has lied may never report the end of its conditions.
-            boolean isTrusted = !isNewPolicy && nowNs - entry.refusedNs < MAX_TRUSTED_AGE_NS;
+            boolean isTrusted = nowNs - entry.refusedNs < MAX_TRUSTED_AGE_NS;
             entry.hasCapacityCause = false;
             relieveDemand(entry, isTrusted ? entry.shortage.retainPremises(conditions, false) : CapacityDeficit.NONE);
             return true;
@@ -325,7 +318,9 @@ public final class RefusalWatch<T extends Demand> {
     private void startRecheck(Entry<T> entry) {
         entry.lapsedNs = NOT_LAPSED;
         entry.hasCapacityCause = changes.getTopologyVersion() <= entry.seenVersion;
-        entry.shortage = entry.shortage.retainPremises(conditions, entry.hasCapacityCause);
+        entry.shortage = entry.shortage
+                .retainPremises(conditions, entry.hasCapacityCause)
+                .admitDomains(domain -> changes.isAdmittedSince(domain, entry.seenVersion));
         entry.seenVersion = changes.getVersion();
         Negotiation recheck = entry.shortage.createRecheck();
         if (recheck == null) {

@@ -162,10 +162,11 @@ public final class AbstractNetwork {
 
     /** The caller must not change the arguments afterwards. */
     public void setDrained(BitSet links, BitSet domains) {
+        drainedLinks.stream().filter(link -> !links.get(link)).forEach(changes::onLinkUsable);
+        drainedDomains.stream().filter(domain -> !domains.get(domain)).forEach(changes::onDomainAdmitted);
         drainedLinks = links;
         drainedDomains = domains;
         view = null;
-        changes.onPolicyChanged();
     }
 
     /** Includes the links of drained SRLGs. The caller must not change it. */

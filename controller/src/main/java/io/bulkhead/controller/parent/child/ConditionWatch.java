@@ -42,6 +42,12 @@ public final class ConditionWatch {
         });
     }
 
+    /** Has the child discard all conditions. It reports one as false if it is read again. */
+    void removeAllConditions() {
+        outbox.get().addAllUnwatchedConditions(flags.keySet());
+        flags.clear();
+    }
+
     /** Ends the subscriptions that have not been read since the last call. */
     public void removeUnreadConditions() {
         for (long id : flags.keySet().toLongArray()) {

@@ -7,19 +7,18 @@ import java.util.function.IntPredicate;
 public final class NetworkChanges {
     private final BoundaryTopology topology;
 
-    /** Counts the changes. The fields below have its value at the latest change of their kind. */
+    /** Counts the changes. The arrays have its value at the latest change of their kind. */
     private long version;
 
-    private long policyVersion;
-
-    /** Of the policy, or of any element. */
-    private long topologyVersion;
-
     private final long[] elementVersions;
+
+    /** By domain: the end of its drain or exclusion. */
+    private final long[] admissionVersions;
 
     NetworkChanges(BoundaryTopology topology) {
         this.topology = topology;
         elementVersions = new long[getLinkElement(topology.getLinkCount())];
+        admissionVersions = new long[topology.getDomainCount()];
     }
 
     public int getLinkElement(int link) {
@@ -34,33 +33,31 @@ public final class NetworkChanges {
         return version;
     }
 
-    public long getPolicyVersion() {
-        return policyVersion;
-    }
-
     public long getTopologyVersion() {
-        return topologyVersion;
+        return version;
     }
 
-    /** For a change of the drains or of the excluded domains, which no child can cause at will. */
-    void onPolicyChanged() {
-        topologyVersion = ++version;
-        policyVersion = version;
+    /** New paths may cross {@code domain} again, or a domain in it. */
+    void onDomainAdmitted(int domain) {
+        onCostsChanged(domain);
+        admissionVersions[domain] = version;
+    }
+
+    public boolean isAdmittedSince(int domain, long seenVersion) {
+        return admissionVersions[domain] > seenVersion;
     }
 
     void onCostsChanged(int domain) {
-        topologyVersion = ++version;
-        elementVersions[domain] = version;
+        elementVersions[domain] = ++version;
     }
 
     void onLinkUsable(int link) {
-        topologyVersion = ++version;
-        elementVersions[getLinkElement(link)] = version;
+        elementVersions[getLinkElement(link)] = ++version;
     }
 
     /** Returns the first element that has changed since {@code seenVersion} and satisfies {@code filter}, or -1. */
     public int findChangedElement(long seenVersion, IntPredicate filter) {
-        for (int element = 0; topologyVersion > seenVersion && element < elementVersions.length; element++) {
+        for (int element = 0; version > seenVersion && element < elementVersions.length; element++) {
             if (elementVersions[element] > seenVersion && filter.test(element)) {
                 return element;
             }

@@ -457,13 +457,22 @@ public final class TrustRegistry {
                 (child.getResponsiveness() == Responsiveness.SILENT ? newExcluded : newLastResorts).set(child.number);
             }
         }
-        if (excludedLeaves.stream().anyMatch(domain -> !newExcluded.get(domain))) {
-            changes.onPolicyChanged();
-        }
+        excludedLeaves.stream()
+                .filter(domain -> !newExcluded.get(domain))
+                .forEach(domain -> admitChild(topology.getOwner(domain)));
         excludedLeaves = newExcluded;
         lastResortLeaves = newLastResorts;
         excludedDomains = newExcluded.get(0, topology.getDomainCount());
         lastResorts = newLastResorts.get(0, topology.getDomainCount());
+    }
+
+    /** A child that has lied may never report the end of its conditions. */
+    private void admitChild(int domain) {
+        changes.onDomainAdmitted(domain);
+        Session session = children.findSession(domain);
+        if (session != null) {
+            session.conditions.removeAllConditions();
+        }
     }
 
     private boolean addEvidence(int domain, String kind, String detail) {
