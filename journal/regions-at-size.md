@@ -53,7 +53,7 @@ because the two sides of a request have different terminals.
 
 ## The order of rank
 
-**Open.** The top group hears of a region's own flow only when the region hands it up. Until then it grants that flow's detour to lower priorities.
+**[Fixed since.](bugs/bug-region-flow-loses-detour.md)** The top group heard of a region's own flow only when the region handed it up. Until then it granted that flow's detour to lower priorities.
 `RegionGrantOrderTest` shows it with one domain that answers after 100 ms. It is a likely cause of the [flows of priority 7](substation-check.md#findings) that stayed disconnected on an overloaded machine.
 Inside the region, an answer waits only an eighth of a deadline for such a flow.
 

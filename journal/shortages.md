@@ -126,6 +126,27 @@ A proof that several flows share would shorten both. Today 11,000 refusals have 
 The checker counts their whole time if they had a witness from 1 to 2 s after the cut, as 318 refused flows had. That capacity belongs to the 240 flows that are negotiated after the activation.
 Their negotiation began at 0.9 s, and 90% were reserved at 2.7 s. It would have to end, with its retries, before 2 s.
 
+## Shared proofs, and waking by bandwidth
+
+A model-made review proposed two rules: refusals behind one cut share one proof, and freed bandwidth wakes only as many flows as it can carry. **Neither meets the goal of no late refusal after 5 s.**
+The rows are single simulated runs of the carrier cut, with rounds of 200 ms and no CPU time. *Late* flows are refused or pending, and have had paths in the switches' tables for a second; the count is of a sample of 2,000, and tests only both ends of that second.
+
+| Variant | Rounds in 10 s | Retries | Late after 5, 6, 7, 8, 9 and 10 s | Kept |
+| --- | ---: | ---: | --- | --- |
+| Before | 89,400 | 6,886 | 836, 784, 575, 564, 209, 2 | |
+| A premise is also lent to wider flows with the same legs, and to flows without a leg in its domain | 80,000 | 4,419 | 679, 634, 248, 12, 5, 0 | yes |
+| A link wakes flows by rank, until their bandwidth fills what it has free; in place of the growing batches | 84,000 | 4,222 | 785, 477, 225, 132, 118, 111 | no |
+| Both | 81,600 | 3,520 | 970, 450, 541, 219, 14, 5 | no |
+
+The prototype of the third row read each domain's bottleneck and its free bandwidth directly, without the delay of a report.
+
+- **Waking by bandwidth assumes that a woken flow fits.** About 6% of the retries do; the others meet a second full link. A sliver that few flows can use is then offered to one flow at a time.
+- **Most lapses are not freed capacity.** They are the holds of the last repairs, which come and go on a few links near the hubs: one boundary link lapsed 11,541 times. Three of four repeated searches fail again.
+- **Each installed retry frees capacity elsewhere,** when it moves a survivor. From such a release to the next flow's commit takes at least six rounds, so with rounds of 200 ms some flow is late until that cascade ends.
+- With CPU time, the parent's thread was busy with first negotiations for 4 to 8 s, so no rule for retries can give 0 after 5 s. That needs a faster storm.
+
+Not built: one proof for all flows to a destination, whatever their source. Half of the refusals end at one hub, so it would spare most repeated searches. It needs a search that proves the lack of a pair from the destination's side alone.
+
 ## Wrong guesses
 
 - **The ledgers leak.** An earlier check placed 2,500 flows that a fresh negotiation could not. It had counted each modified flow with its new bandwidth, although a refused

@@ -13,7 +13,8 @@
  * a failure a flow first tries paths around the whole region.
  *
  * <p>A region routes the flows inside it, and hands one up if it finds no paths, or if paths through other regions
- * would be shorter. Only the region commands its domains: it logs the top group's offer with its own next epoch, so the
+ * would be shorter. It announces each that a failure has disconnected, so that the group above leaves capacity for it
+ * meanwhile. Only the region commands its domains: it logs the top group's offer with its own next epoch, so the
  * ingress sees one order.
  */
 package io.bulkhead.controller.region;

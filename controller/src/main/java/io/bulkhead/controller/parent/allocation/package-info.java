@@ -13,8 +13,9 @@
  * has one deadline however it combines its delays. The wait for a grant is no part of that account. {@code revocation.pml} checks the rules with Spin.
  *
  * <p>A refusal keeps what its search met: full boundary links, and the children's corrections with the conditions that
- * they test. When one lapses, the search is repeated locally, and only a candidate starts a new negotiation. Refusals
- * also expire, because a domain may have lied. A refusal is provisional, and not shown, while holds that it may have
+ * they test. When one lapses, the search is repeated locally, and only a candidate starts a new negotiation. So it
+ * is when a drain or an exclusion ends. Other flows borrow the corrections if they can use no link that the lender could
+ * not. Refusals also expire, because a domain may have lied. A refusal is provisional, and not shown, while holds that it may have
  * met can still be released, or while a child that it may need is failing over.
  */
 package io.bulkhead.controller.parent.allocation;
