@@ -13,9 +13,9 @@ import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.OperationCommand;
 import io.bulkhead.protocol.Report;
-import io.bulkhead.simulator.OperationsClient.Target;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.allocation.ReserveReader;
+import io.bulkhead.simulator.OperationsClient.Target;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.List;
@@ -183,7 +183,8 @@ class RefusalRetryTest {
             fixture.cluster.getOperator().releaseDomain("x");
         } else {
             Target target = change.equals("drain link")
-                    ? new Target(Element.Kind.LINK, fixture.getWire("a-x").link().id(), null)
+                    ? new Target(
+                            Element.Kind.LINK, fixture.getWire("a-x").link().id(), null)
                     : new Target(Element.Kind.DOMAIN, "x", null);
             setDrained(fixture, target, true);
             setDrained(fixture, target, false);

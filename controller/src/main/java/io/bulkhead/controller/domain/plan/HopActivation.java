@@ -131,7 +131,14 @@ final class HopActivation {
         long otherFreeKbps = Long.MAX_VALUE;
         Deque<PlanHold> candidates = new ArrayDeque<>();
         plan.candidates.forEach(candidates::add);
-        for (PlanHold entry : plan.entries.listPrefetchedHolds()) {
+        BitSet degradedSlots = BitSet.valueOf(activate.getDegradedSlots().asReadOnlyByteBuffer());
+        List<PlanHold> entries = new ArrayList<>();
+        List<PlanHold> degradedEntries = new ArrayList<>();
+        plan.entries
+                .listPrefetchedHolds()
+                .forEach(entry -> (degradedSlots.get(entry.slot) ? degradedEntries : entries).add(entry));
+        entries.addAll(degradedEntries);
+        for (PlanHold entry : entries) {
             while (!candidates.isEmpty() && candidates.getFirst().getOrder() < entry.getOrder()) {
                 subtractHold(candidates.removeFirst(), residualsKbps);
             }

@@ -76,6 +76,7 @@ final class Activation {
         waitingSlots = (BitSet) admission.admittedSlots.clone();
         unpublishedRefusals = (BitSet) admission.refusedSlots.clone();
         ByteString slots = ByteString.copyFrom(waitingSlots.toByteArray());
+        ByteString degradedSlots = ByteString.copyFrom(admission.degradedSlots.toByteArray());
         ByteString unverifiedSlots = ByteString.copyFrom(admission.unverifiedSlots.toByteArray());
         long tightKbps = admission.contention.endAdmission();
         for (int domain = 0; domain < admission.activates.length; domain++) {
@@ -84,6 +85,7 @@ final class Activation {
                 plan.overlay
                         .getOutbox(domain)
                         .setActivate(activate.setSlots(slots)
+                                .setDegradedSlots(degradedSlots)
                                 .setUnverifiedSlots(unverifiedSlots)
                                 .setTightKbps(tightKbps));
                 awaitedDomains.set(domain);
@@ -306,7 +308,12 @@ final class Activation {
             for (Route route : entry.newRoutes) {
                 commits.resendHops(route);
             }
-            if (!entry.hasNewPaths && admission.refusedSlots.get(entry.slot) && !unpublishedRefusals.get(entry.slot)) {
+            if (!admission.refusedSlots.get(entry.slot) || unpublishedRefusals.get(entry.slot)) {
+                return;
+            }
+            if (entry.hasNewPaths) {
+                commits.adoptPairRefusal(entry.flow, entry.sides.get(0).newPaths, nowNs);
+            } else {
                 commits.adoptRefusal(entry.flow, plan.demands.findProof(entry));
             }
         });

@@ -4,6 +4,7 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.Activate;
 import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.Ranks;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ final class Admission {
     final BitSet triggeredSlots = new BitSet();
 
     final BitSet admittedSlots = new BitSet();
+    final BitSet degradedSlots = new BitSet();
     final BitSet unverifiedSlots = new BitSet();
     final BitSet placeholderSlots = new BitSet();
     final BitSet bidirectionalSlots = new BitSet();
@@ -135,32 +137,45 @@ final class Admission {
         }
     }
 
-    /** Admits the triggered entries by rank. They leave the capacity of more urgent holds whose negotiation has not ended. */
+    /**
+     * Admits the triggered entries by rank. They leave the capacity of more urgent holds whose negotiation has not ended.
+     * Those with a survivor follow the others, since some must wait until the moved survivors have freed their capacity.
+     */
     private void admitEntries() {
         long[] agreedKbps = new long[residualsKbps.length];
-        long[] candidatesKbps = new long[residualsKbps.length];
+        long[][] candidatesKbps = new long[Ranks.REPAIR_COUNT][];
+        candidatesKbps[0] = new long[residualsKbps.length];
+        List<Entry> degradedEntries = new ArrayList<>();
         int rank = 0;
         for (Entry entry : plan.holds.listPrefetchedHolds()) {
             classifyEntry(entry);
             if (entry.heldRank > rank) {
                 rank = entry.heldRank;
                 long[] heldKbps = plan.demands.sumHeldKbps(rank - 1);
-                Arrays.setAll(candidatesKbps, link -> heldKbps[link] - agreedKbps[link]);
+                Arrays.setAll(heldKbps, link -> heldKbps[link] - agreedKbps[link]);
+                candidatesKbps[rank] = heldKbps;
             }
-            long freeKbps = Long.MAX_VALUE;
-            for (int link : entry.getLinks()) {
-                agreedKbps[link] += entry.bandwidthKbps;
-                freeKbps = Math.min(freeKbps, residualsKbps[link] - candidatesKbps[link] - entry.bandwidthKbps);
-            }
-            if (triggeredSlots.get(entry.slot)) {
-                admitEntry(entry, freeKbps);
+            addToLinks(agreedKbps, entry.getLinks(), entry.bandwidthKbps);
+            if (entry.hasSurvivor) {
+                degradedEntries.add(entry);
+            } else {
+                admitEntry(entry, candidatesKbps[rank]);
             }
         }
+        degradedEntries.forEach(entry -> admitEntry(entry, candidatesKbps[entry.heldRank]));
     }
 
-    private void admitEntry(Entry entry, long freeKbps) {
+    private void admitEntry(Entry entry, long[] candidatesKbps) {
+        if (!triggeredSlots.get(entry.slot)) {
+            return;
+        }
+        long freeKbps = Long.MAX_VALUE;
+        for (int link : entry.getLinks()) {
+            freeKbps = Math.min(freeKbps, residualsKbps[link] - candidatesKbps[link] - entry.bandwidthKbps);
+        }
         if (freeKbps >= 0) {
             admittedSlots.set(entry.slot);
+            degradedSlots.set(entry.slot, entry.hasSurvivor);
             placeholderSlots.set(entry.slot, entry.isPlaceholder);
             bidirectionalSlots.set(entry.slot, entry.isBidirectional);
             unverifiedSlots.set(entry.slot, entry.state != Entry.State.READY);

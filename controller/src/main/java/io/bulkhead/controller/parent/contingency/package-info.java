@@ -11,7 +11,7 @@
  * <p>One plan is activated at a time, by a two-phase commit that {@code activation.pml} checks with Spin. The most urgent
  * flows without a result ask for holds with Activate, and those precede less urgent entries. An entry is left to the
  * update engine if more urgent flows without holds could fill one of its links, or if it needs the capacity of a survivor
- * that the plan moves. An entry that gives up a working path is probed before Go. The engine takes over the proofs of
+ * that the plan moves; flows without a path are admitted first, so that those have one left. An entry that gives up a working path is probed before Go. The engine takes over the proofs of
  * the plan's refusals, whose conditions the domains then test on their real ledgers.
  *
  * <p>These rules contain a liar:

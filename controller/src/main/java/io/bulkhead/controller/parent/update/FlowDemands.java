@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.allocation.CapacityDeficit;
 import io.bulkhead.allocation.Negotiation;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.allocation.Allocator;
@@ -104,6 +105,11 @@ final class FlowDemands implements RefusalWatch.Listener<FlowDemand> {
                     Relief.NONE,
                     nowNs);
             return;
+        }
+        if (context.schedule.plannedRefusals.takeSinglePath(flow)) {
+            // Few of these find a standby, so no grant waits for them, and they hold nothing until they do.
+            endDemand(flow);
+            FlowTask.of(flow).relief = new Relief(CapacityDeficit.NONE, true, true);
         }
         FlowDemand demand = getOrCreateDemand(flow, nowNs);
         if (!demand.isQueued()) {

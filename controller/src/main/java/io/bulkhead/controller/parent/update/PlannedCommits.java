@@ -79,6 +79,11 @@ public final class PlannedCommits {
         }
     }
 
+    /** The plan has refused a pair for {@code flow}, and has given it {@code newPaths} instead. */
+    public void adoptPairRefusal(Flow flow, List<PathRecord> newPaths, long nowNs) {
+        context.schedule.plannedRefusals.addSinglePath(flow, newPaths.get(0).getVersion(), nowNs);
+    }
+
     /** Records the commit of the flow's next epoch, which its ingress may have had since {@code sentNs}. */
     public void recordCommit(
             Flow flow,

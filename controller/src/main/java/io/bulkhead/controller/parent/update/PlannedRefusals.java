@@ -16,6 +16,10 @@ final class PlannedRefusals {
     private record PlannedRefusal(Proof proof, long revision, List<Path> paths) {}
 
     private final Map<Flow, PlannedRefusal> refusalsByFlow = new HashMap<>();
+
+    /** The flows whose pairs were refused, and the version of the one path that each has got. */
+    private final Map<Flow, Long> singleVersionsByFlow = new HashMap<>();
+
     private long expiryNs = Long.MAX_VALUE;
 
     void addProof(Flow flow, Proof proof, long nowNs) {
@@ -32,10 +36,22 @@ final class PlannedRefusals {
                 : null;
     }
 
+    void addSinglePath(Flow flow, long version, long nowNs) {
+        singleVersionsByFlow.put(flow, version);
+        expiryNs = nowNs + LIFETIME_NS;
+    }
+
+    /** Returns, once, whether {@code flow} has the one path that the plan gave it in place of a pair. */
+    boolean takeSinglePath(Flow flow) {
+        Long version = singleVersionsByFlow.isEmpty() ? null : singleVersionsByFlow.remove(flow);
+        return version != null && Path.findVersion(flow.getPaths(), version) != null;
+    }
+
     void expireProofs(long nowNs) {
         if (nowNs >= expiryNs) {
             expiryNs = Long.MAX_VALUE;
             refusalsByFlow.clear();
+            singleVersionsByFlow.clear();
         }
     }
 }
