@@ -13,6 +13,7 @@ import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Packet;
 import io.bulkhead.simulator.runtime.Conditions;
@@ -103,6 +104,22 @@ class StreamReceiversTest {
         assertThat(listVersions(NEIGHBOUR, LOCAL, BEHIND_B)).isEqualTo(versions);
         assertHealthy(NEIGHBOUR, LOCAL, BEHIND_B);
         assertThat(getRecord(BEHIND_C).getState()).isEqualTo(FlowState.REFUSED);
+    }
+
+    @Test
+    void deleteWaitsForTheRemovalAtAFormerSource() {
+        createFixture(false, TREE);
+        startStream(createStream(BEHIND_B, BEHIND_C));
+        fixture.cluster.getGroup("a").injectFault(Group.Fault.KILL, 20_000 * ChainFixture.MS, true);
+        String newReceiver = getEndpointId("b", 0);
+        stream = fixture.putFlow(createStream(newReceiver).setSource(getEndpointId("e", 1)), 3_000);
+
+        fixture.deleteFlow(stream, 10_000);
+        assertThat(getRecord(newReceiver).getState()).isNotEqualTo(FlowState.DELETED);
+
+        fixture.runForMs(20_000);
+        assertThat(List.of(BEHIND_B, BEHIND_C, newReceiver))
+                .allSatisfy(id -> assertThat(getRecord(id).getState()).isEqualTo(FlowState.DELETED));
     }
 
     @Test

@@ -116,6 +116,16 @@ public final class FlowTable {
                 && supersededIds.contains(flow.getSpec().getId());
     }
 
+    /** Returns the other flows of the same request whose deletes are pending, such as the receivers that a put has omitted. */
+    public List<Flow> listOtherPendingDeletes(Flow flow) {
+        String requestId = Receivers.getRequestId(flow.getSpec().getId());
+        return flow.isVisible() && receiversByRequestId.containsKey(requestId)
+                ? listByRequestId(requestId).stream()
+                        .filter(other -> other != flow && other.isDeleteRequested && other.state != FlowState.DELETED)
+                        .toList()
+                : List.of();
+    }
+
     /** Returns whether a switch may still forward the packets of {@code direction} for a flow that is being deleted. */
     public boolean hasPendingDeleteWithMatch(Flow direction) {
         return !pendingDeletesByMatch.isEmpty()

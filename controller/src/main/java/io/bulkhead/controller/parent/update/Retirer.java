@@ -67,13 +67,21 @@ final class Retirer {
                 && direction.owner.getState() != FlowState.DELETED;
     }
 
-    /** A flow is deleted once no switch forwards it, nor an earlier flow with its ID. */
+    /** A flow is deleted once no switch forwards it, an earlier flow with its ID, or a receiver that an earlier revision has removed. */
     void completeDelete(Flow flow) {
         FlowTable flows = context.parent.flows();
         if (flow.isDeleteRequested()
+                && flow.getState() != FlowState.DELETED
                 && flow.getDirections().stream().allMatch(Flow::isRemoved)
                 && !flows.hasPredecessor(flow)) {
+            List<Flow> otherDeletes = flows.listOtherPendingDeletes(flow);
+            if (otherDeletes.stream().anyMatch(other -> other.getRevision() < flow.getRevision())) {
+                return;
+            }
             context.requests.completeDelete(flow);
+            otherDeletes.stream()
+                    .filter(other -> other.getRevision() > flow.getRevision())
+                    .forEach(this::completeDelete);
             Flow successor =
                     flow.isVisible() ? null : flows.findById(flow.getSpec().getId());
             if (successor != null && successor.getState() != FlowState.DELETED) {
