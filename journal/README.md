@@ -67,11 +67,13 @@ Figures name synthetic reference workloads, which are not in this repository. `w
 - [Wrong answers around failovers and restarts](status-across-failovers.md)
 - [Overload taken for a fault](overload-taken-for-a-fault.md)
 - [Silent children](silent-children.md)
+- [Late is not faulty](late-is-not-faulty.md)
 
 ## Replication and recovery
 
 - [A parent that tolerates a lying replica](byzantine-parent.md)
 - [Running the parent's controller on every replica](parent-replay.md)
+- [Messages in parts](messages-in-parts.md)
 - [The Raft library](raft-library.md)
 - [An orderly restart while a Raft peer is lost](raft-orderly-restart.md)
 - [Leadership that follows reachability](leadership-handover.md)
@@ -81,6 +83,8 @@ Figures name synthetic reference workloads, which are not in this repository. `w
 - [Forced recovery](forced-recovery.md)
 - [Lost state](lost-state.md)
 - [Lost state: remove nothing on a guess](orphans.md)
+- [Withheld flows](withheld-flows.md)
+- [Stored requests that no longer fit the network](stored-requests.md)
 - [The loss of a site, and rolling upgrades](sites-and-upgrades.md)
 
 ## Switches and traffic

@@ -23,11 +23,13 @@ import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A full link has 1,000 kbit/s. The random scenarios check that no link is overloaded meanwhile. */
 class PreemptionTest {
@@ -172,6 +174,135 @@ class PreemptionTest {
         assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(urgent))).isLessThan(2_000);
     }
 
+    /** The refusal names the domain, since the flow might fit there. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unavailableDomainOnAnotherDetourPreventsNoPreemption(boolean isQuarantined) {
+        start(false, "200/1000 a b e", "900 a c e");
+        FlowSpec victim = installFlow(createFlow("a", "e", 800, 0).setPreemptible(true));
+        if (isQuarantined) {
+            fixture.quarantineDomain("c");
+        } else {
+            fixture.cluster.getGroup("c").injectFault(Group.Fault.KILL, 60_000 * MS, true);
+        }
+        fixture.runForMs(10_000);
+
+        installFlow(createFlow("a", "e", 800, URGENT));
+
+        assertThat(fixture.isForwarding(victim)).isFalse();
+    }
+
+    @Test
+    void refusedFlowPreemptsSoonAfterAPreemptibleFlowLowersItsPriority() {
+        start(false, "0/1000 b", "200 a b e");
+        FlowSpec victim = installFlow(createFlow("a", "e", 800, URGENT).setPreemptible(true));
+        FlowSpec urgent = putFlowWithLongDelay(800);
+
+        fixture.putFlow(victim.toBuilder().setPriority(0), 0);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(urgent))).isLessThan(3_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0/1000 b, 200 a b e", "200/1000 a b, 200 b e"})
+    void refusedFlowCountsOnAPreemptibleFlowThatFollowedItsTrial(String fullLink, String otherLinks) {
+        start(false, fullLink, otherLinks);
+        FlowSpec ordinary = installFlow(createFlow("a", "e", 500, 0));
+        FlowSpec urgent = putFlowWithLongDelay(800);
+        installFlow(createFlow("a", "e", 500, 0).setPreemptible(true));
+
+        fixture.deleteFlow(ordinary, 0);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(urgent))).isLessThan(3_000);
+    }
+
+    @Test
+    void refusedFlowPreemptsSoonAfterALinkIsRepaired() {
+        start(false, "200/1000 a b e", "900/1000 a c", "900 c e", "900/10 a d e");
+        fixture.cutLink("c-e");
+        installFlow(createFlow("a", "e", 800, 0));
+        installFlow(createFlow("a", "c", 800, 0).setPreemptible(true));
+        FlowSpec urgent = putFlowWithLongDelay(800);
+
+        fixture.repairLink("c-e");
+
+        // A repaired link is used only after its hold-down.
+        FlowSpec narrow = fixture.putFlow(createFlow("a", "e", 100, 0).addExcludeDomains("b"), 0);
+        fixture.measureMsUntil(() -> fixture.isForwarding(narrow));
+        assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(urgent))).isLessThan(3_000);
+    }
+
+    /** Returns a refused flow whose futile trials, which unrelated requests have caused, have reached the longest delay. */
+    private FlowSpec putFlowWithLongDelay(int bandwidthKbps) {
+        installFlow(createFlow("e", "e", 1, 0).setPreemptible(true));
+        FlowSpec urgent = fixture.putFlow(createFlow("a", "e", bandwidthKbps, URGENT), 0);
+        for (int count = 0; count < 25; count++) {
+            fixture.putFlow(createFlow("e", "e", 20, 0), 1_000);
+        }
+        checkState(fixture.getRecord(urgent).getState() == FlowState.REFUSED);
+        return urgent;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 6", "600, 0"})
+    void oneTrialFreesALinkAboveItsReservableRateOrDisplacesNothing(int ordinaryKbps, int expectedVictimCount) {
+        start(false, "200/1000 a b", "200 b e");
+        if (ordinaryKbps > 0) {
+            installFlow(createFlow("a", "e", ordinaryKbps, 0));
+        }
+        for (int count = 0; count < (1_000 - ordinaryKbps) / 100; count++) {
+            installFlow(createFlow("a", "e", 100, 0).setPreemptible(true));
+        }
+        fixture.cluster.changeParentInventory(
+                Network.PARENT_GROUP,
+                inventory -> inventory
+                        .getBoundaryLinksBuilder(0)
+                        .setReservableKbps(500)
+                        .setFormerReservableKbps(1_000));
+        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 1_000 * MS, true);
+        fixture.runForMs(15_000);
+
+        FlowSpec urgent = fixture.putFlow(createFlow("a", "e", 100, URGENT), 1_500);
+
+        assertThat(fixture.isForwarding(urgent)).isEqualTo(expectedVictimCount > 0);
+        assertThat(fixture.getParentMetric("bulkhead_preemptions_total")).isEqualTo(expectedVictimCount);
+    }
+
+    @Test
+    void flowsFromARegionsCrashedDomainDelayNoPreemption() {
+        fixture = new ChainFixture(
+                Conditions.FAST,
+                Map.of("a", "west", "b", "west", "c", "west", "e", "east"),
+                "200 a b",
+                "200 c b",
+                "200/1000 b e");
+        IntStream.range(0, 4)
+                .forEach(index -> installFlow(createFlow("c", "e", 100, 0).setPreemptible(true)));
+        FlowSpec victim = installFlow(createFlow("a", "e", 600, 1).setPreemptible(true));
+        fixture.cluster.getGroup("c").injectFault(Group.Fault.KILL, 60_000 * MS, true);
+        fixture.runForMs(10_000);
+
+        installFlow(createFlow("a", "e", 100, URGENT));
+
+        assertPreempted(victim);
+    }
+
+    @Test
+    void oneTrialFreesTwentyLinksOfOneLeg() {
+        List<String> ids =
+                IntStream.rangeClosed(0, 20).mapToObj(index -> "d" + index).toList();
+        Map<String, String> regionIds = new TreeMap<>(Map.of("e", "east"));
+        ids.forEach(id -> regionIds.put(id, "west"));
+        fixture = new ChainFixture(Conditions.FAST, regionIds, "200/1000 " + String.join(" ", ids), "200 d20 e");
+        for (int index = 0; index < 20; index++) {
+            installFlow(createFlow(ids.get(index), ids.get(index + 1), 800, 0).setPreemptible(true));
+        }
+
+        installFlow(createFlow("d0", "e", 800, URGENT));
+
+        assertThat(fixture.getParentMetric("bulkhead_preemptions_total")).isEqualTo(20);
+    }
+
     @Test
     void flowWithADetourDisplacesNothing() {
         start(false, "200/1000 a b e", "900 a c e");
@@ -244,6 +375,18 @@ class PreemptionTest {
         assertThat(fixture.getRecord(victim).getRefusal().getReason()).isEqualTo(RefusalReason.PREEMPTED);
         assertThat(fixture.isForwarding(victim)).isTrue();
         assertThat(fixture.isRoutedThrough(victim, "c")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void standbyOfANewFlowDisplacesNothing() {
+        start(false, "200 a b e", "900/1000 a c e", "100 a a", "100 e e");
+        FlowSpec preemptible =
+                installFlow(createFlow("a", "e", 800, 0).setPreemptible(true).addExcludeDomains("b"));
+
+        fixture.putFlow(createFlow("a", "e", 800, URGENT).addDiversity(Diversity.LINK), 3_000);
+
+        assertInstalled(preemptible);
     }
 
     @Test

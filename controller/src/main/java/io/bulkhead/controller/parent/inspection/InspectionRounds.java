@@ -35,6 +35,9 @@ final class InspectionRounds {
 
     private static final int MAX_SRLGS_PER_LEG = 256;
 
+    /** Preemption needs all of them, so a leg with more counts as incomplete. */
+    private static final int MAX_OVERBOOKINGS_PER_LEG = 1_024;
+
     private static final class ChildQuery {
         /** Each leg's index in the request. */
         final Map<LegQuery, Integer> indexes = new LinkedHashMap<>();
@@ -159,7 +162,9 @@ final class InspectionRounds {
             LegProperties leg =
                     Objects.requireNonNull(round.queries().get(visit.domain())).getProperties(visit.leg());
             joined.setIsInvalid(joined.getIsInvalid() || leg.getIsInvalid());
-            joined.setIsComplete(joined.getIsComplete() && leg.getIsComplete());
+            joined.setIsComplete(joined.getIsComplete()
+                    && leg.getIsComplete()
+                    && leg.getOverbookingsCount() <= MAX_OVERBOOKINGS_PER_LEG);
             latencyUs += Math.max(Integer.toUnsignedLong(leg.getLatencyUs()), findFloorUs(part, visit));
             topology.listDomainIds(visit.domain()).stream()
                     .filter(id -> !topology.isRegion(visit.domain())
@@ -178,7 +183,7 @@ final class InspectionRounds {
                 joined.addBottlenecks(
                         createBottleneck(visit.domain(), bottleneck.getId(), bottleneck.getAvailableKbps()));
             }
-            for (Overbooking overbooking : Iterables.limit(leg.getOverbookingsList(), MAX_BOTTLENECKS_PER_LEG)) {
+            for (Overbooking overbooking : Iterables.limit(leg.getOverbookingsList(), MAX_OVERBOOKINGS_PER_LEG)) {
                 addOverbooking(joined, visit.domain(), overbooking.getId(), overbooking.getExcessKbps());
             }
             int link = visit.link();

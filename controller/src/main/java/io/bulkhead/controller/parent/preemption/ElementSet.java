@@ -14,7 +14,9 @@ final class ElementSet {
     /** Returns whether that has added any element. */
     boolean addShortage(CapacityDeficit shortage, BoundaryTopology topology) {
         int previousCount = domains.cardinality() + links.cardinality();
-        IntStream.range(0, topology.getDomainCount()).filter(shortage::hasDomain).forEach(domains::set);
+        IntStream.range(0, topology.getDomainCount())
+                .filter(shortage::hasDomain)
+                .forEach(domains::set);
         IntStream.range(0, topology.getLinkCount()).filter(shortage::hasLink).forEach(links::set);
         return domains.cardinality() + links.cardinality() > previousCount;
     }

@@ -64,6 +64,7 @@ public final class Preemptor implements PreemptionEvents.Listener {
         // A new flow takes only free capacity, so its withdrawal helps no flow that is refused already.
         hasNewPreemptibleFlow |= preemptibleFlows.add(flow) && !flow.getPaths().isEmpty();
         minPriority = Math.min(minPriority, flow.getPriority());
+        flow.getDirections().forEach(direction -> direction.getPaths().forEach(queue::onCandidateChanged));
     }
 
     @Override
@@ -84,11 +85,20 @@ public final class Preemptor implements PreemptionEvents.Listener {
     private boolean mayPreempt(Flow flow, @Nullable Refusal refusal) {
         return flow.getPriority() > minPriority
                 && refusal != null
-                && (refusal.getReason() == RefusalReason.NO_CAPACITY
-                        || refusal.getReason() == RefusalReason.NO_DIVERSE_PATH
-                        || refusal.getReason() == RefusalReason.PREEMPTED)
+                && mayLackCapacity(flow, refusal.getReason())
                 && lacksPaths(flow)
                 && !PinnedPaths.isPinned(flow);
+    }
+
+    /** A refusal names an unavailable domain or the search's limit even if other paths lack only capacity. */
+    private boolean mayLackCapacity(Flow flow, RefusalReason reason) {
+        return switch (reason) {
+            case NO_CAPACITY, NO_DIVERSE_PATH, PREEMPTED, SEARCH_LIMIT -> true;
+            case DOMAIN_UNAVAILABLE ->
+                parent.children().findSession(flow.source.getDomain()) != null
+                        && parent.children().findSession(flow.destination.getDomain()) != null;
+            default -> false;
+        };
     }
 
     private void endDeferral(Flow flow) {

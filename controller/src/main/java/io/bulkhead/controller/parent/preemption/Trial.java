@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -85,9 +84,8 @@ final class Trial extends Demand {
 
     private final FlowSpec spec;
 
-    // What its searches have found full.
-    private final BitSet fullDomains = new BitSet();
-    private final BitSet fullLinks = new BitSet();
+    /** What its searches have found full. */
+    final ElementSet fullElements = new ElementSet();
 
     /** Most trials are futile, which all credits together show in one search. Only a success is repeated by priority. */
     private boolean creditsAllPriorities = true;
@@ -150,15 +148,11 @@ final class Trial extends Demand {
      */
     boolean extendCredits(
             CapacityDeficit shortage, BoundaryTopology topology, Function<Predicate<Path>, List<Path>> listCandidates) {
-        int fullCount = fullDomains.cardinality() + fullLinks.cardinality();
-        IntStream.range(0, topology.getDomainCount())
-                .filter(shortage::hasDomain)
-                .forEach(fullDomains::set);
-        IntStream.range(0, topology.getLinkCount()).filter(shortage::hasLink).forEach(fullLinks::set);
-        if (creditsAllPriorities && fullDomains.cardinality() + fullLinks.cardinality() == fullCount) {
+        if (!fullElements.addShortage(shortage, topology) && creditsAllPriorities) {
             return false;
         }
-        List<Path> added = listCandidates.apply(path -> crossesShortage(path) && !creditedPaths.contains(path));
+        List<Path> added =
+                listCandidates.apply(path -> fullElements.isCrossedBy(path) && !creditedPaths.contains(path));
         creditPaths(added);
         return !added.isEmpty();
     }
@@ -185,36 +179,16 @@ final class Trial extends Demand {
         return creditedPaths.size() < paths.size();
     }
 
-    private boolean crossesShortage(Path path) {
-        for (int index = 0; path.route != null && index < path.route.links.length; index++) {
-            if (fullLinks.get(path.route.getPort(index))) {
-                return true;
-            }
-        }
-        return entersDomain(path, fullDomains);
-    }
-
-    static boolean entersDomain(Path path, BitSet domains) {
-        if (path.route == null) {
-            return domains.get(path.direction.source.getDomain());
-        }
-        for (int domain : path.route.domains) {
-            if (domains.get(domain)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** Admits the last resorts, and starts from no credits; or returns false if they are admitted. */
     boolean admitLastResorts() {
-        boolean hasLastResorts = !lastResorts.isEmpty();
+        if (lastResorts.isEmpty()) {
+            return false;
+        }
         lastResorts = new BitSet();
-        fullDomains.clear();
-        fullLinks.clear();
+        fullElements.clear();
         creditedPaths.clear();
         maxPriority = 0;
-        return hasLastResorts;
+        return true;
     }
 
     void setPaths(Step.Agreed agreed) {

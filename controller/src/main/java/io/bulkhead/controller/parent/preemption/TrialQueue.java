@@ -4,6 +4,7 @@ import io.bulkhead.allocation.Cut;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.preemption.TrialBudget.Account;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Timing;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The refused flows that wait for a {@link Trial}, the disconnected ones first, then by priority, and last those whose trials keep failing. The delay between one flow's trials doubles, so a
  * liar that keeps failing its own urgent flow displaces others ever more rarely. The delay after a futile trial ends when the
- * capacity that it lacked is free.
+ * capacity that it lacked is free, or when the paths that it could credit or the topology have changed.
  */
 final class TrialQueue {
     record Turn(Flow flow, Account account) {}
@@ -61,6 +62,7 @@ final class TrialQueue {
 
         // Of its latest trial.
         Cut cut = Cut.NONE;
+        ElementSet fullElements = new ElementSet();
         long seenVersion;
         long epoch;
         long trialEndNs;
@@ -93,6 +95,9 @@ final class TrialQueue {
                     .thenComparingInt(entry -> -entry.priority)
                     .thenComparingInt(entry -> entry.bandwidthKbps)
                     .thenComparingLong(entry -> entry.flow.key));
+
+    /** What the preemptible paths that have changed since the last scan cross. */
+    private final ElementSet changedElements = new ElementSet();
 
     private long nextScanNs = Long.MIN_VALUE;
     private long nextBystanderScanNs = Long.MIN_VALUE;
@@ -200,6 +205,7 @@ final class TrialQueue {
             entry.dueNs = nowNs + entry.delayNs;
             entry.previousDomains = failedDomains;
             entry.cut = trial.cut;
+            entry.fullElements = trial.fullElements;
             entry.trialEndNs = nowNs;
             entry.epoch = trial.flow.getEpoch();
             entry.hasFutileResult = entry.futileCount > 0;
@@ -209,6 +215,13 @@ final class TrialQueue {
     /** Ends the delays of the flows whose latest trials were futile. */
     void resetDelays() {
         entries.values().forEach(entry -> entry.isOutdated = entry.hasFutileResult);
+    }
+
+    /** {@code path} may be new, or its flow may have another priority. */
+    void onCandidateChanged(Path path) {
+        if (!entries.isEmpty()) {
+            changedElements.addPath(path);
+        }
     }
 
     /** Queues the flows whose delay has ended, and forgets those that have needed no trial since. */
@@ -222,19 +235,28 @@ final class TrialQueue {
             entry.isOutdated |= entry.hasFutileResult && hasResultLapsed(entry);
             if (entry.isOutdated && nowNs - entry.trialEndNs >= MIN_DELAY_NS / 2) {
                 endDelay(entry);
+            } else if (entry.hasFutileResult
+                    && (entry.fullElements.intersects(changedElements) || hasTopologyChanged(entry))) {
+                // A domain can cause both at will, so a repeated trial stays in its small account.
+                entry.dueNs = Math.min(entry.dueNs, entry.trialEndNs + MIN_DELAY_NS);
+                entry.isWaiting = true;
             }
             if (entry.isWaiting && nowNs >= entry.dueNs) {
                 queueEntry(entry, nowNs);
             }
         }
+        changedElements.clear();
     }
 
     /** It subscribes to the cut's conditions. Any domain can change the topology at will, so that counts only a few times. */
     private boolean hasResultLapsed(Entry entry) {
         return entry.cut.findLapses(
                         parent.children()::isConditionTrue, parent.ledger().getResidualsKbps(), entry)
-                || (entry.futileCount <= MAX_PROMPT_RETRY_COUNT
-                        && parent.changes().getTopologyVersion() > entry.seenVersion);
+                || (entry.futileCount <= MAX_PROMPT_RETRY_COUNT && hasTopologyChanged(entry));
+    }
+
+    private boolean hasTopologyChanged(Entry entry) {
+        return parent.changes().getTopologyVersion() > entry.seenVersion;
     }
 
     private void endDelay(Entry entry) {

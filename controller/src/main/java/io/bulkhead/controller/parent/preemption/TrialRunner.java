@@ -212,7 +212,7 @@ final class TrialRunner implements Allocator.Listener<Trial> {
     private void inspectCandidates(Trial trial) {
         List<Path> paths = trial.creditedPaths.isEmpty()
                 ? List.of()
-                : listCandidates(trial, path -> Trial.entersDomain(path, trial.getDomains()));
+                : listCandidates(trial, path -> ElementSet.entersDomain(path, trial.getDomains()));
         budget.chargeInspection(trial, paths.size(), parent.getTimeNs());
         List<InspectedPart> parts = new ArrayList<>(trial.heldParts);
         paths.forEach(path -> parts.add(Trial.toPart(path.getRecord(), path.direction.source.getNumber())));
@@ -235,7 +235,11 @@ final class TrialRunner implements Allocator.Listener<Trial> {
                 selector.addCandidate(path, properties);
             }
         }
-        List<Path> victims = selector.selectVictims();
+        long otherHoldsKbps = trials.values().stream()
+                .filter(other -> other != trial && other.phase != Phase.INSTALLING)
+                .mapToLong(Trial::getBandwidthKbps)
+                .sum();
+        List<Path> victims = selector.selectVictims(otherHoldsKbps);
         if (victims == null || !heldParts.stream().allMatch(LegProperties::getIsComplete)) {
             trial.hasFailed = true;
             return;

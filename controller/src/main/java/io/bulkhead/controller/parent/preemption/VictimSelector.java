@@ -70,11 +70,14 @@ final class VictimSelector {
         }
     }
 
-    /** Returns paths of which none is dispensable, or null if all candidates together free too little. */
+    /**
+     * Returns paths of which none is dispensable, or null if all candidates together free too little. Other trials free up to
+     * {@code otherHoldsKbps} for themselves. Any further excess is that of a link above its reservable rate, and must go too.
+     */
     @Nullable
-    List<Path> selectVictims() {
-        // Any further excess belongs to other holds.
-        missingKbps.replaceAll((id, excessKbps) -> Math.min(excessKbps, bandwidthKbps));
+    List<Path> selectVictims(long otherHoldsKbps) {
+        missingKbps.replaceAll(
+                (id, excessKbps) -> Math.max(Math.min(excessKbps, bandwidthKbps), excessKbps - otherHoldsKbps));
         List<Candidate> selected = new ArrayList<>();
         for (Candidate candidate :
                 candidates.values().stream().sorted(WITHDRAWAL_ORDER).toList()) {

@@ -9,6 +9,7 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.FlowHealth;
 import java.util.List;
 
 /** The events by which a preemptible flow loses paths to a more urgent one. */
@@ -48,7 +49,9 @@ public final class PreemptionEvents {
                 && flow.isAligned()
                 && flow.getDirections().stream()
                         .allMatch(direction ->
-                                context.children.getSource(direction).getSession() != null);
+                                context.children.getSource(direction).getSession() != null)
+                // The source's domain may be unreachable behind a region that answers.
+                && (flow.getHealth() == null || flow.getHealth().getLevel() != FlowHealth.Level.UNKNOWN);
     }
 
     /** Withdraws {@code paths} in both directions of a flow that {@link #canYield}. It seeks no others until {@link #resumeFlow}. */
