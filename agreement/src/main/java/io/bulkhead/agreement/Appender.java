@@ -96,9 +96,9 @@ final class Appender {
     }
 
     Certificate endorseLastEntry() {
-        if (endorsement.getStatement().getIndex() != lastEntry.getIndex()) {
-            endorsement = certifier.sign(Statements.createEndorsement(lastEntry));
-        }
+        endorsement = endorsement.getStatement().getIndex() == lastEntry.getIndex()
+                ? certifier.renewSignature(endorsement)
+                : certifier.sign(Statements.createEndorsement(lastEntry));
         return endorsement;
     }
 

@@ -78,6 +78,14 @@ final class Certifier {
                 .build();
     }
 
+    /** Returns {@code own}, a result of {@link #sign}, signed with the current key. The former key may have expired. */
+    Certificate renewSignature(Certificate own) {
+        return own.getSignaturesCount() == 0
+                        || keyring.isSignedWithCurrentKey(own.getSignatures(0).getValue())
+                ? own
+                : sign(own.getStatement(), own.getSignatures(0).getReason());
+    }
+
     /** Lets each peer cause the checks that one more batch needs. */
     void creditBatch() {
         checks.forEach(bucket -> bucket.addTokens(CHECKS_PER_BATCH));

@@ -111,7 +111,9 @@ final class Generations {
         }
         if (reason == null) {
             complaint = NONE;
-        } else if (!Certifier.isPresent(complaint)) {
+        } else if (Certifier.isPresent(complaint)) {
+            complaint = replica.certifier().renewSignature(complaint);
+        } else {
             LOG.info("This replica asks for an end to generation {}: {}", getNumber(), reason);
             complaint = replica.certifier().sign(Statements.createGenerationComplaint(getNumber()), reason);
         }

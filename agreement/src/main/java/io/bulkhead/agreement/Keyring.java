@@ -8,6 +8,9 @@ public interface Keyring {
     /** Returns at most 2,048 bytes. */
     ByteString sign(ByteString digest);
 
+    /** Returns false if the key has been replaced since {@link #sign} returned {@code ownSignature}. */
+    boolean isSignedWithCurrentKey(ByteString ownSignature);
+
     /** Must refuse a revoked key, or its holder and one other liar could forge a certificate. */
     boolean isSignedByReplica(int replica, ByteString digest, ByteString signature);
 

@@ -96,9 +96,9 @@ final class Store {
     /** Returns this replica's signature of its tip. It lets peers prove a tip whose stored signatures were revoked. */
     Certificate endorseTip() {
         Statement tip = state.getTip().getStatement();
-        if (!tipEndorsement.getStatement().equals(tip)) {
-            tipEndorsement = certifier.sign(tip);
-        }
+        tipEndorsement = tipEndorsement.getStatement().equals(tip)
+                ? certifier.renewSignature(tipEndorsement)
+                : certifier.sign(tip);
         return tipEndorsement;
     }
 

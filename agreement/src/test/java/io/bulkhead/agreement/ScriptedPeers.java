@@ -112,6 +112,11 @@ final class ScriptedPeers implements Keyring, Effects, Application {
     }
 
     @Override
+    public boolean isSignedWithCurrentKey(ByteString ownSignature) {
+        return true;
+    }
+
+    @Override
     public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
         return signature.equals(createSignature(replica, digest)) && replica != revokedReplica;
     }

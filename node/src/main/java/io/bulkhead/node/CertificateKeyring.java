@@ -49,6 +49,11 @@ final class CertificateKeyring implements Keyring {
     }
 
     @Override
+    public boolean isSignedWithCurrentKey(ByteString ownSignature) {
+        return ownSignature.substring(Short.BYTES).startsWith(signer.getKey().certificate());
+    }
+
+    @Override
     public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
         return verifySignature(replica, digest, signature, verifier::isCurrent);
     }

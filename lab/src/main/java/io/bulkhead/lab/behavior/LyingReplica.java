@@ -105,6 +105,11 @@ final class LyingReplica implements ParentDecorator {
             }
 
             @Override
+            public boolean isSignedWithCurrentKey(ByteString ownSignature) {
+                return keyring.isSignedWithCurrentKey(ownSignature);
+            }
+
+            @Override
             public boolean wasSignedByReplica(int replica, ByteString digest, ByteString signature) {
                 return keyring.wasSignedByReplica(replica, digest, signature);
             }

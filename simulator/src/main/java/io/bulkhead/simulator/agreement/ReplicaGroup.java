@@ -33,6 +33,8 @@ public final class ReplicaGroup {
         OLD
     }
 
+    private static final int DIGEST_SIZE_BYTES = 32;
+
     private final Scheduler scheduler;
     private final int liarIndex;
     private final Function<Instance, Application> applications;
@@ -40,6 +42,7 @@ public final class ReplicaGroup {
     private final ReplicaProcess[] processes = new ReplicaProcess[Quorums.REPLICA_COUNT];
     private final ReplicaDisk[] disks = new ReplicaDisk[Quorums.REPLICA_COUNT];
     private final ReplicaDisk[] oldDisks = new ReplicaDisk[Quorums.REPLICA_COUNT];
+    private final SimulatedKeys[] installedKeys = new SimulatedKeys[Quorums.REPLICA_COUNT];
     /** One element for each revocation. */
     private final List<Integer> replacedIndexes = new ArrayList<>();
 
@@ -53,6 +56,7 @@ public final class ReplicaGroup {
         this.liarIndex = liarIndex;
         this.applications = applications;
         checker = new HistoryChecker(scheduler);
+        Arrays.setAll(installedKeys, SimulatedKeys::ofReplica);
         Arrays.setAll(oldDisks, index -> new ReplicaDisk());
     }
 
@@ -158,17 +162,31 @@ public final class ReplicaGroup {
 
     /** Revokes the replica's key, and starts it with a new one and an empty disk. */
     public void replaceReplica(int index) {
-        replacedIndexes.add(index);
+        revokeKey(index);
+        installNewKey(index);
         restartReplica(index, DiskFault.EMPTY);
+    }
+
+    /** As an expiry, too. The replica signs with the revoked key until {@link #installNewKey}. */
+    public void revokeKey(int index) {
+        replacedIndexes.add(index);
+    }
+
+    public void installNewKey(int index) {
+        installedKeys[index] = getKeys(index);
     }
 
     /** @param onInputCheck runs whenever the signature of an input is checked */
     Keyring createKeyring(int index, Runnable onInputCheck) {
-        SimulatedKeys own = getKeys(index);
         return new Keyring() {
             @Override
             public ByteString sign(ByteString digest) {
-                return own.sign(digest);
+                return installedKeys[index].sign(digest);
+            }
+
+            @Override
+            public boolean isSignedWithCurrentKey(ByteString ownSignature) {
+                return ownSignature.equals(sign(ownSignature.substring(ownSignature.size() - DIGEST_SIZE_BYTES)));
             }
 
             @Override

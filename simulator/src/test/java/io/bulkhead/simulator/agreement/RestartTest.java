@@ -141,6 +141,20 @@ class RestartTest {
         group.retryInputs(3_000);
     }
 
+    @Test
+    void groupThatRestartedWithExpiredKeysResumesAfterTheirRenewal() {
+        List<Integer> indexes = List.of(0, 1, 2, 3);
+        indexes.forEach(index -> group.getProcess(index).getHost().kill());
+        indexes.forEach(group.replicas::revokeKey);
+        indexes.forEach(index -> group.replicas.restartReplica(index, DiskFault.KEPT));
+        group.scheduler.runFor(15 * SECOND_NS);
+        assertThat(group.replicas.isReady()).isFalse();
+
+        indexes.forEach(group.replicas::installNewKey);
+
+        group.retryInputs(15_000);
+    }
+
     /** One tip may be ahead of the others, and have the revoked key's endorsement. */
     @Test
     void groupRecoversAfterPowerLossAndOneReplacement() {
