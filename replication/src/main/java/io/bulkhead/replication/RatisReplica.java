@@ -340,8 +340,16 @@ final class RatisReplica implements Replica {
         }
     }
 
-    /** Ratis accepts a directory that lacks a snapshot or a segment, and then waits forever for the missing entry. */
+    /**
+     * Ratis accepts a directory that lacks a snapshot or a segment, and then waits forever for the missing entry. It also
+     * keeps an open segment that ends below the snapshot, and then rejects every append.
+     */
     private static void checkContiguous(RaftLog log) throws IOException {
+        TermIndex lastEntry = log.getLastEntryTermIndex();
+        if (lastEntry != null && lastEntry.getIndex() < log.getSnapshotIndex()) {
+            throw new IOException("the log ends at entry " + lastEntry.getIndex() + ", below the snapshot's index "
+                    + log.getSnapshotIndex());
+        }
         for (long index = log.getSnapshotIndex() + 1; index < log.getNextIndex(); index++) {
             if (log.getTermIndex(index) == null) {
                 throw new IOException("entry " + index + " is in neither the log nor a snapshot");

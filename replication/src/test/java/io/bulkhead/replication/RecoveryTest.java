@@ -132,6 +132,28 @@ class RecoveryTest extends GroupFixture {
         group.assertHoldsAllValues(follower);
     }
 
+    /** A corrupt entry that the snapshot covers has the same effect, since the log ends before it. */
+    @Test
+    void leaderRepairsALogThatEndsBelowTheSnapshot() throws Exception {
+        TestReplica follower = startAndStopFollower(3);
+        Path segment = follower.findFiles("log_inprogress").get(0);
+        byte[] earlyEntries = Files.readAllBytes(segment);
+        follower.start();
+        group.commitValues(400);
+        group.assertHoldsAllValues(follower);
+        follower.stop();
+        assertThat(follower.findFiles("snapshot")).isNotEmpty();
+
+        for (Path file : follower.findFiles("log_")) {
+            Files.delete(file);
+        }
+        Files.write(segment, earlyEntries);
+        follower.start();
+        group.commitValues(1);
+
+        group.assertHoldsAllValues(follower);
+    }
+
     @Test
     void leaderRepairsAMissingSnapshot() throws Exception {
         TestReplica follower = startAndStopFollower(400);
