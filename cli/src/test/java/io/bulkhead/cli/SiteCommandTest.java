@@ -122,6 +122,25 @@ final class SiteCommandTest {
     }
 
     @Test
+    void gatewaysThatBindAWildcardAddressAreRecovered() throws IOException {
+        runInit(TWO_CENTRES);
+        Deployment deployment = getDeployment();
+        var placements = SiteLayout.read(deployment).listPlacements();
+        for (String name : List.of("gateway-1", "gateway-2")) {
+            ObjectNode config = deployment.getProcess(name).readConfig(ObjectNode.class);
+            String listen = config.path("listen").asText().replaceFirst(".*:", "0.0.0.0:");
+            deployment.getProcess(name).writeConfig(config.put("listen", listen));
+        }
+        assertThat(SiteLayout.read(deployment).listPlacements()).isEqualTo(placements);
+
+        assertThat(recoverSite("south").exitCode()).isEqualTo(4);
+
+        assertThat(SiteLayout.read(deployment).listPlacements())
+                .allMatch(placement -> placement.host().startsWith("127.0.1."));
+        assertThat(deployment.getClientFile()).content().doesNotContain("127.0.2.");
+    }
+
+    @Test
     void interruptedRecoveryIsCompletedByItsRepeat() throws IOException {
         runInit(TWO_CENTRES);
         Deployment deployment = getDeployment();

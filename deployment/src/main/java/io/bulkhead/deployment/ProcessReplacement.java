@@ -12,14 +12,23 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares new machines to take over the names of lost replicas and gateways. Each group's membership stays the same. */
 public record ProcessReplacement(Deployment deployment) {
     /** The processes whose configuration has changed, and the external domains whose boundary file has. */
-    public record Changes(List<String> processes, List<String> externalDomains) {}
+    public record Changes(List<String> processes, List<String> externalDomains) {
+        private Changes merge(Changes other) {
+            return new Changes(
+                    mergeNames(processes, other.processes), mergeNames(externalDomains, other.externalDomains));
+        }
+
+        private static List<String> mergeNames(List<String> first, List<String> second) {
+            return Stream.concat(first.stream(), second.stream()).distinct().toList();
+        }
+    }
 
     /**
      * The new location of one process.
@@ -38,6 +47,7 @@ public record ProcessReplacement(Deployment deployment) {
      */
     public Changes replaceProcess(String name, @Nullable String host, @Nullable String site, boolean isConfirmed)
             throws IOException {
+        Changes interrupted = rewriteAddresses();
         SiteLayout layout = SiteLayout.read(deployment);
         Placement previous = layout.getPlacement(name);
         String newHost = host == null ? previous.host() : host;
@@ -50,7 +60,7 @@ public record ProcessReplacement(Deployment deployment) {
                     + " log entries that no other answering replica has. Replacing it discards the requests in them."
                     + " Let its peers catch up first, or repeat the command with --yes");
         }
-        return applyMoves(planMoves(layout, List.of(next)));
+        return interrupted.merge(applyMoves(planMoves(layout, List.of(next))));
     }
 
     /** Gives each process that changes its host ports that no process uses there. */
@@ -86,9 +96,26 @@ public record ProcessReplacement(Deployment deployment) {
             certificates.revokeProcesses(
                     moves.stream().map(move -> move.to.process()).collect(Collectors.toSet()));
         }
-        Map<JsonNode, JsonNode> dialed = new HashMap<>();
         for (Move move : moves) {
             certificates.rotate(move.to.process(), move.listen.isEmpty() ? List.of() : List.of(move.to.host()));
+        }
+        JsonFiles.write(getPendingMovesFile(), moves);
+        return rewriteAddresses();
+    }
+
+    /** Exists while the files are rewritten, because those that are done no longer have the former addresses. */
+    private Path getPendingMovesFile() {
+        return deployment.root().resolve("pending-moves.json");
+    }
+
+    /** Completes the pending moves, if there are any. It must precede each new plan, which needs consistent files. */
+    Changes rewriteAddresses() throws IOException {
+        if (!Files.exists(getPendingMovesFile())) {
+            return new Changes(List.of(), List.of());
+        }
+        List<Move> moves = List.of(JsonFiles.read(getPendingMovesFile(), Move[].class));
+        Map<JsonNode, JsonNode> dialed = new HashMap<>();
+        for (Move move : moves) {
             move.listen.forEach((listened, address) -> addDialAddresses(dialed, move.from, listened, address));
         }
         List<String> processes = new ArrayList<>();
@@ -112,6 +139,7 @@ public record ProcessReplacement(Deployment deployment) {
                 externalDomains.add(domain);
             }
         }
+        Files.delete(getPendingMovesFile());
         return new Changes(processes, externalDomains);
     }
 
@@ -121,7 +149,7 @@ public record ProcessReplacement(Deployment deployment) {
         Address address = Address.parse(listened);
         for (String host : List.of(from.host(), address.host())) {
             for (String scheme : List.of("", "https://")) {
-                if (!Set.of("0.0.0.0", "::").contains(host)) {
+                if (!SiteLayout.WILDCARD_HOSTS.contains(host)) {
                     dialed.put(
                             new TextNode(scheme + new Address(host, address.port())),
                             new TextNode(scheme + newAddress));
@@ -130,7 +158,7 @@ public record ProcessReplacement(Deployment deployment) {
         }
     }
 
-    /** Returns whether {@code file} has changed. {@code own} is the move of the process that it configures. */
+    /** Returns whether the moves have changed {@code file}, now or before an interruption. {@code own} is the move of the process that it configures. */
     private static boolean rewriteFile(Path file, Map<JsonNode, JsonNode> dialed, @Nullable Move own)
             throws IOException {
         ObjectNode content = JsonFiles.read(file, ObjectNode.class);
@@ -144,7 +172,7 @@ public record ProcessReplacement(Deployment deployment) {
             }
         }
         if (replaceValues(newContent, replacements).equals(content)) {
-            return false;
+            return replacements.values().stream().map(JsonNode::toString).anyMatch(content.toString()::contains);
         }
         JsonFiles.write(file, newContent);
         return true;

@@ -1,16 +1,23 @@
 package io.bulkhead.deployment;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bulkhead.transport.Address;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The hosts and sites of a deployment's replicas and gateways. */
 public final class SiteLayout {
+    static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::");
+
     private final Map<String, Placement> placementsByProcess = new TreeMap<>();
     private final Map<String, String> sitesByHost = new TreeMap<>();
 
@@ -41,10 +48,26 @@ public final class SiteLayout {
                 placements.add(new Placement(name, host, config.site()));
             } else if (ProcessNames.isGateway(name)) {
                 GatewayConfig config = process.readConfig(GatewayConfig.class);
-                placements.add(new Placement(name, config.listen().host(), config.site()));
+                placements.add(new Placement(name, findGatewayHost(deployment, name, config.listen()), config.site()));
             }
         }
         return new SiteLayout(placements);
+    }
+
+    /** A wildcard address names no host. {@code client.json} has the gateways' URLs in the order of their numbers. */
+    private static String findGatewayHost(Deployment deployment, String name, Address listen) throws IOException {
+        if (WILDCARD_HOSTS.contains(listen.host()) && Files.exists(deployment.getClientFile())) {
+            JsonNode urls =
+                    JsonFiles.read(deployment.getClientFile(), JsonNode.class).path("urls");
+            for (int index = 0; index < urls.size(); index++) {
+                String host = URI.create(urls.get(index).asText()).getHost();
+                if (host != null && ProcessNames.getGatewayName(index + 1).equals(name)) {
+                    // A URL has an IPv6 address in brackets.
+                    return host.replaceAll("[\\[\\]]", "");
+                }
+            }
+        }
+        return listen.host();
     }
 
     /** Returns the placements in the order of their process names. */

@@ -31,6 +31,7 @@ public record SiteRecovery(Deployment deployment) {
                 sites.stream().map(site -> site.toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
         Path file = deployment.root().resolve("site-recovery.json");
         Plan plan = Files.exists(file) ? JsonFiles.read(file, Plan.class) : null;
+        new ProcessReplacement(deployment).rewriteAddresses();
         SiteLayout layout = SiteLayout.read(deployment);
         if (plan != null && !plan.applied && !plan.sites.equals(names)) {
             throw new IllegalArgumentException(

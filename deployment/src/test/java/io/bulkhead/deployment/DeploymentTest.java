@@ -95,6 +95,31 @@ final class DeploymentTest {
     }
 
     @Test
+    void interruptedReplacementIsCompletedByItsRepeat() throws IOException {
+        Deployment deployment = createDeployment(HostList.createLoopback(17_000));
+        String name = "controller-north-2";
+        String[] formerAddresses = deployment.readListenAddresses().get(name).stream()
+                .map(address -> "\"" + address + "\"")
+                .toArray(String[]::new);
+        Path lastConfig = deployment.getProcess("switches-north").getConfigFile();
+        String content = Files.readString(lastConfig);
+        Files.writeString(lastConfig, "{");
+        ProcessReplacement replacement = new ProcessReplacement(deployment);
+        assertThatThrownBy(() -> replacement.replaceProcess(name, "spare", null, true))
+                .hasMessageContaining("switches-north");
+        Files.writeString(lastConfig, content);
+
+        var changes = replacement.replaceProcess(name, "spare", null, true);
+
+        for (String process : deployment.listProcessNames()) {
+            assertThat(deployment.getProcess(process).getConfigFile()).content().doesNotContain(formerAddresses);
+        }
+        assertThat(changes.processes()).contains("controller-north-1", name, "gateway-1", "switches-north");
+        assertThat(replacement.replaceProcess(name, null, null, true).processes())
+                .isEmpty();
+    }
+
+    @Test
     void replacesTheNetworkFileWithAPrivateOne() throws IOException {
         Deployment deployment = createDeployment(HostList.createLoopback(17_000));
         Path file = Files.writeString(deployment.getNetworkFile(), "{\"domains\": [{\"id\": \"north\"}]}");
