@@ -13,8 +13,9 @@ A weight alone would have left a stuck domain stuck, since its log has the flows
 A domain that 0.5.0 had left unreachable with 15,000 such flows installed all of them 41 s after a restart with this version.
 
 **What failed.** The first weights let a diverse stream with 16 receivers of 41 characters count as 16 flows. A run that filled a default domain with them never settled: a leader had 282 MB live with 30,256 of its 64,848 receivers.
-Names now weigh twice as much, and a diverse stream pays for its routes. The same run showed audits busy with hashing, because the first comparison built an entry's deletion at each probe of its set.
+Names now weigh twice as much. Charging only diverse streams for their routes failed too: 64,845 receivers of other streams took 354 MB, and pauses of the collector kept deposing leaders. So every stream pays.
+The first run also showed audits busy with hashing, because the first comparison built an entry's deletion at each probe of its set.
 
-**Cost.** A default domain takes about 8,100 such flows, or 32,000 diverse streams. A modification that widens a flow can get 409. A few `exclude_domains` are now free.
+**Cost.** A default domain takes about 8,100 such flows, or 32,000 streams of one receiver. A modification that widens a flow can get 409. A few `exclude_domains` are now free.
 
 **Tests.** In `HeapLimitTest`: `classifiersCountAgainstTheLimitOfTheirDomain`, `namesOfEarlierChangesInABatchCountAgainstTheLimit`, `deletedWideFlowsStayWithinTheFlowLimit`. `ScriptedGatewayTest.importCountsTheReceiversThatItAddsToAStoredStream`.

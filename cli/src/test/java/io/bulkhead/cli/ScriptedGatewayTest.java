@@ -265,12 +265,12 @@ final class ScriptedGatewayTest {
                 "{'flows': [{'id': 'f1', 'revision': 1, 'state': 'installed', 'health': 'ok', 'paths': [],"
                         + " 'spec': {'id': 'f1', 'source': 'a', 'destinations': ['b'],"
                         + " 'protocol': 'udp', 'port': 1, 'group_ip': '239.1.1.1', 'bandwidth_kbps': 2, 'max_latency_us': 1}}]}");
-        setResponses("/v1/limits", "{'flow_count': 1, 'max_flow_count': 2}");
+        setResponses("/v1/limits", "{'flow_count': 2, 'max_flow_count': 5}");
         Path sheet = Files.writeString(
                 directory.resolve("flows.csv"),
                 "id,source,destinations,protocol,port,group_ip,bandwidth_kbps,max_latency_us\nf1,a,b|c|d,udp,1,239.1.1.1,2,1\n");
 
-        assertThat(runCommand("flow import " + sheet).output()).contains("nothing was imported: 2 new and 1 stored");
+        assertThat(runCommand("flow import " + sheet).output()).contains("nothing was imported: 4 new and 2 stored");
     }
 
     @Test

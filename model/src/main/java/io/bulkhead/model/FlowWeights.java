@@ -22,8 +22,8 @@ public final class FlowWeights {
     /** Besides one point for each character. */
     private static final int POINTS_PER_NAME = 32;
 
-    /** A stream shares no route with other flows, and a diverse one has two. */
-    private static final int POINTS_PER_DIVERSE_STREAM = 600;
+    /** A stream shares no route with other flows. */
+    private static final int POINTS_PER_STREAM = 600;
 
     private static final int POINTS_PER_CLASSIFIER = 75;
 
@@ -37,8 +37,8 @@ public final class FlowWeights {
     /** Returns the weight of one direction in its source domain. {@code match} is null for a plain flow. */
     public static int computeDomainWeight(FlowSpec flow, @Nullable PacketMatch match) {
         int points = countPoints(flow.getDestinationsList()) + countPoints(flow.getExcludeDomainsList());
-        if (PacketMatches.isStream(flow) && flow.getDiversityCount() > 0) {
-            points += POINTS_PER_DIVERSE_STREAM;
+        if (PacketMatches.isStream(flow)) {
+            points += POINTS_PER_STREAM;
         }
         if (match != null) {
             points += POINTS_PER_CLASSIFIER * Math.max(0, PacketMatches.countClassifiers(match) - 1);

@@ -194,9 +194,9 @@ class HeapLimitTest {
         assertThat(checkFlows(fixture, "b", 1)).isEqualTo(Outcome.Code.ACCEPTED);
     }
 
-    /** Each receiver has all the long names, and so counts as 3. */
+    /** Each receiver has all the long names, and so counts as 4. */
     @ParameterizedTest
-    @CsvSource({"95, FLOW_LIMIT", "96, ACCEPTED"})
+    @CsvSource({"127, FLOW_LIMIT", "128, ACCEPTED"})
     void namesOfEarlierChangesInABatchCountAgainstTheLimit(int maxFlowCount, Outcome.Code expected) {
         ContainmentFixture fixture = new ContainmentFixture(createWideDiamond());
         Submit.Builder submit = Submit.newBuilder().setDryRun(true).setMaxFlowCount(maxFlowCount);
@@ -292,7 +292,7 @@ class HeapLimitTest {
     @Test
     void deletedWideFlowsStayWithinTheFlowLimit() {
         ContainmentFixture fixture = new ContainmentFixture(createWideDiamond());
-        Submit.Builder submit = Submit.newBuilder().setDryRun(true).setMaxFlowCount(3 * RECEIVERS.size());
+        Submit.Builder submit = Submit.newBuilder().setDryRun(true).setMaxFlowCount(4 * RECEIVERS.size());
         submitChanges(fixture, submit.addChanges(FlowChange.newBuilder().setPut(createStream(1))));
         for (int port = 1; port <= 3; port++) {
             fixture.putFlow(createStream(port).build(), 1_000);
