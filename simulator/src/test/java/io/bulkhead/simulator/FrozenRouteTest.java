@@ -11,8 +11,10 @@ import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.HashMap;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A flow that leaves a route with an orphan takes its reservation along, and the orphan keeps its own. */
 class FrozenRouteTest {
@@ -70,6 +72,20 @@ class FrozenRouteTest {
         start(hasRegions);
         getParent().saveBackup();
         putFlows();
+        failOverDuringTakeover();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void failoverReservesNothingTwiceForASourceWithoutRequests() {
+        start(false);
+        getParent().saveBackup();
+        putFlows();
+        chain.cluster.getGroup("a").loseDisks(false, SECOND_NS);
+        failOverDuringTakeover();
+    }
+
+    private void failOverDuringTakeover() {
         restoreParent();
         chain.putFlow(large.toBuilder(), 0);
         chain.measureMsUntil(() -> hops.size() > 1 && chain.getRecord(large).getState() == FlowState.INSTALLED);

@@ -61,6 +61,7 @@ class StationTrafficTest {
     private final List<FlowSpec> watchedFlows = new ArrayList<>();
     private Fabric fabric;
     private Cluster cluster;
+    private final ScriptedLiar liar = new ScriptedLiar();
     private String fastLink;
     private int flowCount;
 
@@ -132,6 +133,11 @@ class StationTrafficTest {
         }
         cluster.getGroups().forEach(Group::saveBackup);
         if (isInBackup) {
+            // As after a delete by an earlier release. With a record of it, the flow would be withheld.
+            for (String id : List.of("a", "west")) {
+                liar.getScript(id).commandFilter =
+                        commands -> commands.toBuilder().clearDeletions().build();
+            }
             cluster.getOperator().deleteFlow(narrow.getId());
         }
         FlowSpec wide = createFlow(RELAY, SERVER).setProtocol(IpProtocol.ANY).build();
@@ -437,7 +443,7 @@ class StationTrafficTest {
         fabric = new Fabric(scheduler, new Network(hosts.domains(), hosts.switches(), hosts.links(), endpoints));
         Map<String, String> regionIds =
                 hasRegions ? Map.of("a", "west", "b", "west", "c", "east", "e", "east") : Map.of();
-        cluster = new Cluster(scheduler, fabric, regionIds, new ScriptedLiar(), ParentMode.MODEL);
+        cluster = new Cluster(scheduler, fabric, regionIds, liar, ParentMode.MODEL);
         runForMs(4_000);
         watchFlows();
     }
