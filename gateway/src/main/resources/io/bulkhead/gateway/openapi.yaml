@@ -834,7 +834,7 @@ components:
     Problem:
       description: >-
         400 invalid, unknown or nested deeper than 16, 401 no valid token, 403 role too low, 404 unknown, 409 overlapping match, flow limit or wrong state, 412 other revision,
-        413, 414 and 431 too large (a request line may have 4 KiB, and the headers 8 KiB), 422 reused idempotency key, 429 overloaded, 503 no leader. Retry 429 and 503.
+        413, 414 and 431 too large (a request line may have 4 KiB, and the headers 32 KiB), 422 reused idempotency key, 429 overloaded, 503 no leader. Retry 429 and 503.
       headers:
         Retry-After: {schema: {type: integer}, description: "Seconds, on 429 and 503."}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -1090,7 +1090,7 @@ components:
         unknown_ms: {type: integer, format: int64, description: "Its health was `unknown`, or the gateway did not observe it."}
         outage_count: {type: integer}
         longest_outage_ms: {type: integer, format: int64}
-        path_failure_count: {type: integer, description: "Failures of its active path, including those that were repaired too fast to show as an outage."}
+        path_failure_count: {type: integer, description: "Failures of its active path, including those that were repaired too fast to show as an outage. Those of a stream's receivers within 1 s count once."}
 
     AvailabilityList:
       type: object

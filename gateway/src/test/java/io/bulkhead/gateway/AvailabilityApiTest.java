@@ -55,6 +55,28 @@ class AvailabilityApiTest extends GatewayTestBase {
     }
 
     @Test
+    void streamHasNoOutageForANewReceiverAndOneFailureForACut() throws Exception {
+        startFlows(1);
+        changeFlow(flow -> {
+            FlowRecord receiver = flow.build();
+            flow.addReceivers(receiver).addReceiversBuilder().setState(FlowState.PENDING);
+        });
+        changeFlow(flow -> flow.setReceivers(1, flow.getReceivers(0)));
+        for (int index : List.of(0, 1)) {
+            cluster.parent.updateFlows(
+                    List.of(ID),
+                    flow -> flow.setCause(ChangeCause.PATH_FAILURE)
+                            .getReceiversBuilder(index)
+                            .removePaths(0));
+        }
+
+        JsonNode totals = getReport("").required("flow");
+        assertThat(List.of("outage_count", "path_failure_count"))
+                .map(field -> totals.required(field).asInt())
+                .containsExactly(0, 1);
+    }
+
+    @Test
     void silenceOfTheParentIsUnknown() throws Exception {
         startFlows(1);
         getReport("");

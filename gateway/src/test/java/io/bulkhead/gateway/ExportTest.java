@@ -47,6 +47,7 @@ class ExportTest extends GatewayTestBase {
     private final AtomicInteger attemptCount = new AtomicInteger();
     private final List<AutoCloseable> servers = new ArrayList<>();
     private volatile boolean isAccepting = true;
+    private volatile int maxAcceptedCount = Integer.MAX_VALUE;
 
     @AfterEach
     void stopServers() throws Exception {
@@ -108,6 +109,42 @@ class ExportTest extends GatewayTestBase {
 
         awaitFields("/audit/subject", "first", "second", "third");
         assertThat(listFields("/id")).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void restoreSendsAGapAndEndsTheLostAlarms() throws Exception {
+        configureExport(startWebhook(), true);
+        setAlarm("lost");
+        awaitFields("/alarm/subject", "lost");
+        cluster.parent.updateOverview(overview -> overview.clearAlarms());
+
+        cluster.parent.restoreAccessTables();
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(listFields("/type")).containsSubsequence("gap", "alarm.reset"));
+        assertThat(listFields("/id")).anyMatch(id -> id.startsWith("gap-alarms-"));
+    }
+
+    @Test
+    void destinationThatFailsOnLargeBatchesGetsSmallerOnes() throws Exception {
+        maxAcceptedCount = 30;
+        configureExport(startWebhook(), true);
+
+        List<String> ids = cluster.putFlows(250);
+
+        awaitFields("/audit/subject", ids.toArray(String[]::new));
+    }
+
+    @Test
+    void firstTimeoutOfADestinationRaisesAnAlarm() throws Exception {
+        ServerSocket server = new ServerSocket(0, 0, InetAddress.getByName(Address.LOOPBACK));
+        servers.add(server);
+        configureExport("http://" + Address.LOOPBACK + ":" + server.getLocalPort(), true);
+
+        putFlow("first");
+
+        await().atMost(TIMEOUT)
+                .until(() -> listValues("/v1/alarms", "alarms", "kind").contains("export_failed"));
     }
 
     @Test
@@ -215,6 +252,7 @@ class ExportTest extends GatewayTestBase {
         server.createContext("/" + SECRET, exchange -> {
             JsonNode body = ApiJson.MAPPER.readTree(exchange.getRequestBody());
             boolean isAccepted = isAccepting
+                    && body.required("events").size() <= maxAcceptedCount
                     && ("Bearer " + SECRET).equals(exchange.getRequestHeaders().getFirst("Authorization"));
             if (isAccepted) {
                 body.required("events").forEach(events::add);

@@ -90,6 +90,15 @@ final class FakeParent implements Environment, LeaderLog {
                 table -> Long2ObjectMaps.emptyMap(), 0, this, write -> {}, this::broadcast, this::listConditions);
     }
 
+    /** As after a restore of an empty backup. */
+    synchronized void restoreAccessTables() {
+        long previousTerm = term;
+        term = 1_000 * getWallTimeMs();
+        discardAccessTables();
+        // The gateways keep their sessions.
+        term = previousTerm;
+    }
+
     private List<Alarm> listConditions() {
         return overview.clone().addAllAlarms(access.listConditions()).getAlarmsList();
     }

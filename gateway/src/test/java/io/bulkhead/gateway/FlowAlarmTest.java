@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.FlowHealth;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
@@ -91,6 +92,51 @@ class FlowAlarmTest extends GatewayTestBase {
         cluster.installFlows(ids.subList(1, 2));
         cutFlows(ids.subList(2, 3));
         awaitAlarms("/v1/alarms", "minor flow_down priority-0 1 raised");
+    }
+
+    @Test
+    void acknowledgedAlarmLastsWhileTheHealthIsUnknown() throws Exception {
+        List<String> ids = cluster.putFlows(1);
+        cluster.refuseFlows(ids, "too slow");
+        awaitAlarms("/v1/alarms", "minor flow_down priority-0 1 raised");
+        cluster.send("PUT", "/v1/alarms/1/acknowledgement", "");
+
+        setUnknownHealth(ids);
+        assertAlarmsRemain("minor flow_down priority-0 1 acknowledged");
+
+        cluster.installFlows(ids);
+        awaitAlarms("/v1/alarms");
+    }
+
+    @Test
+    void restartedGatewayClearsNoAlarmWhileTheHealthIsUnknown() throws Exception {
+        List<String> ids = cluster.putFlows(1);
+        cluster.refuseFlows(ids, "too slow");
+        awaitAlarms("/v1/alarms", "minor flow_down priority-0 1 raised");
+        cluster.stopGateway(0);
+        setUnknownHealth(ids);
+
+        cluster.restartGateway(0);
+        assertAlarmsRemain("minor flow_down priority-0 1 raised");
+
+        cluster.installFlows(ids);
+        cluster.parent.updateFlows(ids, flow -> flow.clearHealth());
+        awaitAlarms("/v1/alarms");
+    }
+
+    private void setUnknownHealth(List<String> ids) {
+        cluster.parent.updateFlows(
+                ids,
+                flow -> flow.getHealthBuilder()
+                        .setLevel(FlowHealth.Level.UNKNOWN)
+                        .setCause(FlowHealth.Cause.SOURCE_DOMAIN_UNREACHABLE));
+    }
+
+    private void assertAlarmsRemain(String expected) {
+        await().during(REPORT_DELAY)
+                .atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(listAlarms("/v1/alarms?include_cleared=true"))
+                        .containsExactly(expected));
     }
 
     private void cutFlows(List<String> ids) {

@@ -89,7 +89,7 @@ class ReadOverloadTest extends GatewayTestBase {
         String text = "x".repeat(10_000);
 
         assertThat(sendRequest("/v1/flows?search=" + text).lines()).anyMatch(line -> line.contains("\"status\":414"));
-        assertThat(sendRequest(openConnection(0), "/v1/flows", "X-Padding: " + text + "\r\n")
+        assertThat(sendRequest(openConnection(0), "/v1/flows", "X-Padding: " + "x".repeat(32 << 10) + "\r\n")
                         .lines())
                 .anyMatch(line -> line.contains("\"status\":431"));
         assertThat(cluster.send("POST", "/v1/flows/f1", "").getHeader("Allow")).isEqualTo("DELETE, GET, PUT");

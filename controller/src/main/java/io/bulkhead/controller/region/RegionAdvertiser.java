@@ -150,6 +150,7 @@ final class RegionAdvertiser {
                     .setElementCount(alarm.getElementCount())
                     .addAllElementKeys(alarm.getElementKeysList())
                     .setDrained(alarm.getDrained())
+                    .addAllUnreportedLinks(alarm.getUnreportedLinksList())
                     .setDetail(alarm.getDetail()));
         }
         ChildAlarms alarms = builder.build();

@@ -9,6 +9,7 @@ import io.bulkhead.protocol.AlarmRecord;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class FlowConditions implements FlowMirror.Listener {
     public static final String DOWN = "flow_down";
     public static final String UNPROTECTED = "flow_unprotected";
+
+    /** The health has been unknown since the mirror's copy, so the flow may be in either condition. */
+    private static final String UNDETERMINED = "undetermined";
 
     private static final String SUBJECT_PREFIX = "priority-";
 
@@ -43,6 +47,9 @@ public final class FlowConditions implements FlowMirror.Listener {
     /** By flow ID, the oldest first. */
     private final Map<Group, Map<String, Onset>> onsetsByGroup = new LinkedHashMap<>();
 
+    private final Map<String, Group> groupsById = new HashMap<>();
+    private boolean isCopying = true;
+
     public FlowConditions(FlowMirror mirror) {
         this.mirror = mirror;
         mirror.addListener(this);
@@ -55,30 +62,52 @@ public final class FlowConditions implements FlowMirror.Listener {
 
     @Override
     public void onFlowReplaced(@Nullable FlowRecord previous, FlowRecord flow) {
-        Group previousGroup = previous == null ? null : findGroup(previous);
-        Group group = findGroup(flow);
+        String id = flow.getSpec().getId();
+        Group previousGroup = groupsById.get(id);
+        Group group = findGroup(previous, previousGroup, flow);
         if (Objects.equals(previousGroup, group)) {
             return;
         }
-        String id = flow.getSpec().getId();
         if (previousGroup != null) {
+            groupsById.remove(id);
             getOnsets(previousGroup).remove(id);
         }
         if (group != null) {
+            groupsById.put(id, group);
             getOnsets(group).put(id, new Onset(flow.getSequence(), System.nanoTime()));
         }
     }
 
     @Override
+    public void onFlowsChanged(List<FlowRecord> flows) {
+        isCopying &= !mirror.hasReached(0);
+    }
+
+    @Override
     public void onCleared() {
         onsetsByGroup.clear();
+        groupsById.clear();
+        isCopying = true;
     }
 
     public List<Alarm> listConditions() {
         long nowNs = System.nanoTime();
         List<Alarm> conditions = new ArrayList<>();
         onsetsByGroup.forEach((group, onsets) -> {
-            if (!onsets.isEmpty()) {
+            if (onsets.isEmpty()) {
+                return;
+            }
+            if (group.kind().equals(UNDETERMINED)) {
+                Stream.of(DOWN, UNPROTECTED)
+                        .filter(kind ->
+                                findIds(new Group(kind, group.subject())).isEmpty())
+                        .forEach(kind -> conditions.add(Alarm.newBuilder()
+                                .setKind(kind)
+                                .setSubject(group.subject())
+                                .setDetail(describeFlows(group, onsets.keySet()))
+                                .setOnsetSequence(0)
+                                .build()));
+            } else {
                 conditions.add(Alarm.newBuilder()
                         .setKind(group.kind())
                         .setSubject(group.subject())
@@ -97,7 +126,7 @@ public final class FlowConditions implements FlowMirror.Listener {
 
     /** Returns the flows in the condition of {@code alarm}, which is empty unless it is about flows. */
     Stream<AlarmView.Element> streamElements(AlarmRecord alarm) {
-        return onsetsByGroup.getOrDefault(new Group(alarm.getKind(), alarm.getSubject()), Map.of()).keySet().stream()
+        return findIds(new Group(alarm.getKind(), alarm.getSubject())).stream()
                 .map(id -> new AlarmView.Element(id, describeFlow(Objects.requireNonNull(mirror.findFlow(id)))));
     }
 
@@ -105,7 +134,11 @@ public final class FlowConditions implements FlowMirror.Listener {
         return onsetsByGroup.computeIfAbsent(group, unused -> new LinkedHashMap<>());
     }
 
-    private static @Nullable Group findGroup(FlowRecord flow) {
+    private Set<String> findIds(Group group) {
+        return onsetsByGroup.getOrDefault(group, Map.of()).keySet();
+    }
+
+    private @Nullable Group findGroup(@Nullable FlowRecord previous, @Nullable Group previousGroup, FlowRecord flow) {
         if (flow.getDeleteRequested() || flow.getState() == FlowState.DELETED) {
             return null;
         }
@@ -116,14 +149,39 @@ public final class FlowConditions implements FlowMirror.Listener {
         if (level == FlowHealth.Level.DOWN && !FlowHealths.isAwaitingFirstPath(flow)) {
             return new Group(DOWN, flow);
         }
-        return FlowHealths.isUnprotected(flow) ? new Group(UNPROTECTED, flow) : null;
+        // Neither an unknown health nor a put in progress ends a condition.
+        if (level != FlowHealth.Level.DEGRADED
+                && previous != null
+                && previousGroup != null
+                && !hasNewPath(previous, flow)) {
+            return new Group(previousGroup.kind(), flow);
+        }
+        if (FlowHealths.isUnprotected(flow)) {
+            return new Group(UNPROTECTED, flow);
+        }
+        return isCopying && level == FlowHealth.Level.UNKNOWN ? new Group(UNDETERMINED, flow) : null;
+    }
+
+    private static boolean hasNewPath(FlowRecord previous, FlowRecord flow) {
+        return !listPathVersions(previous).containsAll(listPathVersions(flow));
+    }
+
+    private static List<Long> listPathVersions(FlowRecord flow) {
+        return FlowMirror.listParts(flow).stream()
+                .flatMap(part -> Stream.concat(part.getPathsList().stream(), part.getReverse().getPathsList().stream()))
+                .map(path -> path.getVersion())
+                .toList();
     }
 
     /** Names the latest flows, which are the reason if the alarm replaces an earlier one. */
     private static String describeFlows(Group group, Set<String> ids) {
         int omittedCount = Math.max(0, ids.size() - NAMED_FLOW_COUNT);
         return (ids.size() == 1 ? "1 flow is " : ids.size() + " flows are ")
-                + (group.kind().equals(DOWN) ? "down: " : "without a working second path: ")
+                + switch (group.kind()) {
+                    case DOWN -> "down: ";
+                    case UNPROTECTED -> "without a working second path: ";
+                    default -> "of unknown health: ";
+                }
                 + ids.stream().skip(omittedCount).collect(Collectors.joining(", "))
                 + (omittedCount == 0 ? "" : " and " + omittedCount + " more");
     }

@@ -23,7 +23,7 @@ public record Availability(
         int pathFailureCount,
         List<Outage> outages) {
     /**
-     * An uninterrupted time of being down.
+     * A time of being down, which an unknown span does not interrupt.
      *
      * @param endMs null if it lasts beyond the period
      * @param downMs the observed part of it that is in the period
@@ -35,6 +35,7 @@ public record Availability(
         List<Outage> outages = new ArrayList<>();
         int pathFailureCount = 0;
         Transition current = new Transition(0, ServiceState.ABSENT, 0, false);
+        Transition onset = current;
         for (Transition next : timeline.getTransitions()) {
             pathFailureCount += next.isPathFailure() && next.timeMs() >= fromMs && next.timeMs() < toMs ? 1 : 0;
             if (next.state() == current.state()) {
@@ -46,10 +47,11 @@ public record Availability(
                 durationsMs[ServiceState.UNKNOWN.ordinal()] +=
                         Math.max(0, Math.min(toMs, next.timeMs()) - Math.max(fromMs, startMs));
             }
-            addSpan(current, next.timeMs(), coverage, fromMs, toMs, durationsMs, outages);
+            addSpan(current, onset, next.timeMs(), coverage, fromMs, toMs, durationsMs, outages);
             current = next;
+            onset = next.state() == ServiceState.UNKNOWN || next.state() == onset.state() ? onset : next;
         }
-        addSpan(current, Long.MAX_VALUE, coverage, fromMs, toMs, durationsMs, outages);
+        addSpan(current, onset, Long.MAX_VALUE, coverage, fromMs, toMs, durationsMs, outages);
         return new Availability(
                 id,
                 durationsMs[ServiceState.OK.ordinal()],
@@ -60,8 +62,10 @@ public record Availability(
                 outages);
     }
 
+    /** {@code onset} is the latest change between known states. */
     private static void addSpan(
             Transition start,
+            Transition onset,
             long endMs,
             Coverage coverage,
             long fromMs,
@@ -78,9 +82,12 @@ public record Availability(
         durationsMs[ServiceState.UNKNOWN.ordinal()] += lastMs - firstMs - observedMs;
         if (start.state() == ServiceState.DOWN && observedMs > 0) {
             FlowHealth.Cause cause =
-                    Objects.requireNonNullElse(FlowHealth.Cause.forNumber(start.cause()), FlowHealth.Cause.NONE);
-            outages.add(
-                    new Outage(start.timeMs(), endMs > toMs ? null : endMs, observedMs, EnumNames.formatName(cause)));
+                    Objects.requireNonNullElse(FlowHealth.Cause.forNumber(onset.cause()), FlowHealth.Cause.NONE);
+            boolean isResumed =
+                    !outages.isEmpty() && outages.get(outages.size() - 1).startMs() == onset.timeMs();
+            long downMs =
+                    observedMs + (isResumed ? outages.remove(outages.size() - 1).downMs() : 0);
+            outages.add(new Outage(onset.timeMs(), endMs > toMs ? null : endMs, downMs, EnumNames.formatName(cause)));
         }
     }
 

@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -35,6 +37,9 @@ public final class AvailabilityRecorder implements FlowMirror.Listener {
 
     private static final int STORM_TRANSITION_COUNT = 1_000;
 
+    /** The receivers of a stream report one cut in separate records, which count as one failure within this time. */
+    private static final long STREAM_FAILURE_WINDOW_MS = 1_000;
+
     /** About 30 MB, if the disk does not keep up. */
     private static final int MAX_PENDING_COUNT = 500_000;
 
@@ -46,6 +51,7 @@ public final class AvailabilityRecorder implements FlowMirror.Listener {
     private final GatewayFaults faults;
     private final Path file;
     private final WorkerExecutor worker;
+    private final Map<String, Long> streamFailureTimesMs = new HashMap<>();
     private List<AvailabilityStore.Observation> observations = new ArrayList<>();
     private List<Coverage.Interval> intervals = new ArrayList<>();
     private Future<?> lastWrite = Future.succeededFuture();
@@ -77,7 +83,7 @@ public final class AvailabilityRecorder implements FlowMirror.Listener {
             return;
         }
         ServiceState state = ServiceState.forFlow(flow);
-        boolean isPathFailure = previous != null && hasLostActivePath(previous, flow);
+        boolean isPathFailure = previous != null && hasLostActivePath(previous, flow) && registerFailure(flow);
         if (previous == null || isPathFailure || state != ServiceState.forFlow(previous)) {
             addObservation(flow, state, isPathFailure);
             transitionCountSinceConfirmation++;
@@ -111,6 +117,7 @@ public final class AvailabilityRecorder implements FlowMirror.Listener {
         }
         sessionCount = parent.getSessionCount();
         confirmedMs = timeMs;
+        streamFailureTimesMs.values().removeIf(failureMs -> timeMs - failureMs >= STREAM_FAILURE_WINDOW_MS);
         intervals.removeIf(interval -> interval.startMs() == intervalStartMs);
         intervals.add(new Coverage.Interval(intervalStartMs, timeMs));
         boolean isStorm = transitionCountSinceConfirmation > STORM_TRANSITION_COUNT;
@@ -174,6 +181,19 @@ public final class AvailabilityRecorder implements FlowMirror.Listener {
         long timeMs = needsSnapshot ? Math.max(flow.getChangedAtMs(), confirmedMs) : flow.getChangedAtMs();
         observations.add(new AvailabilityStore.Observation(
                 flow.getSpec().getId(), new Transition(timeMs, state, cause, isPathFailure)));
+    }
+
+    /** Returns false if another receiver of {@code flow} has just reported the failure. */
+    private boolean registerFailure(FlowRecord flow) {
+        if (flow.getReceiversCount() < 2) {
+            return true;
+        }
+        Long previousMs = streamFailureTimesMs.get(flow.getSpec().getId());
+        if (previousMs != null && flow.getChangedAtMs() - previousMs < STREAM_FAILURE_WINDOW_MS) {
+            return false;
+        }
+        streamFailureTimesMs.put(flow.getSpec().getId(), flow.getChangedAtMs());
+        return true;
     }
 
     private static boolean hasLostActivePath(FlowRecord previous, FlowRecord flow) {

@@ -62,6 +62,8 @@ final class Timeline {
         ServiceState state = observed.state();
         if (state == ServiceState.INSTALLING) {
             state = last.state() == ServiceState.ABSENT ? ServiceState.ABSENT : ServiceState.DOWN;
+        } else if (state == ServiceState.JOINING) {
+            state = last.state();
         }
         if (state == last.state() && !observed.isPathFailure()) {
             return false;

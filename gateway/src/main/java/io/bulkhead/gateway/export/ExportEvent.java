@@ -24,14 +24,17 @@ record ExportEvent(
         @Nullable AuditEntry audit,
         @Nullable String detail) {
     static ExportEvent forAlarm(String idPrefix, AlarmEvent event, String gateway, AlarmView alarm) {
+        boolean isReset = event.getType() == AlarmEvent.Type.RESET;
         return new ExportEvent(
                 idPrefix + "-" + event.getTimeMs(),
                 "alarm." + EnumNames.formatName(event.getType()),
                 formatTime(event.getTimeMs()),
                 gateway,
-                alarm,
+                isReset ? null : alarm,
                 null,
-                null);
+                isReset
+                        ? "the parent was restored; all earlier alarms have ended, unless they are raised again"
+                        : null);
     }
 
     static ExportEvent forAudit(AuditEntry entry, String gateway) {

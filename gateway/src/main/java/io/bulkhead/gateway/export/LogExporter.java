@@ -1,6 +1,5 @@
 package io.bulkhead.gateway.export;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.deployment.JsonFiles;
 import io.bulkhead.gateway.alarm.AlarmView;
@@ -34,6 +33,12 @@ final class LogExporter implements Runnable {
     private static final long MIN_RETRY_DELAY_MS = 250;
     private static final long MAX_RETRY_DELAY_MS = 8_000;
 
+    /** The sum of the first five retry delays. */
+    private static final long FAULT_DELAY_NS = 7_750_000_000L;
+
+    /** Twice such a batch is still well within a destination's timeout. */
+    private static final long FAST_BATCH_NS = 2_000_000_000L;
+
     /** Longer than a change of the parent's leader. */
     private static final long PARENT_LOSS_DELAY_NS = 15_000_000_000L;
 
@@ -49,6 +54,7 @@ final class LogExporter implements Runnable {
     private final Path positionFile;
     private ExportPosition position = ExportPosition.START;
     private boolean hasSentParentLoss;
+    private int batchSize;
 
     LogExporter(
             String exportName,
@@ -65,6 +71,7 @@ final class LogExporter implements Runnable {
         this.faults = faults;
         this.gatewayName = gatewayName;
         positionFile = directory.resolve("export-" + name + ".position");
+        batchSize = destination.getMaxBatchSize();
     }
 
     @Override
@@ -121,9 +128,7 @@ final class LogExporter implements Runnable {
             events.addAll(recordEvents);
             next = next.passRecord(entry, timeMs, recordEvents.size());
         }
-        for (List<ExportEvent> batch : Lists.partition(events, destination.getMaxBatchSize())) {
-            sendUntilConfirmed(batch);
-        }
+        sendUntilConfirmed(events);
         savePosition(next);
         return true;
     }
@@ -196,14 +201,31 @@ final class LogExporter implements Runnable {
     }
 
     private void sendUntilConfirmed(List<ExportEvent> events) throws InterruptedException {
+        for (int index = 0; index < events.size(); ) {
+            index += sendFirstBatch(events.subList(index, events.size()));
+        }
+    }
+
+    /**
+     * Returns how many of {@code events} the destination has confirmed, which is at least 1. A failure halves the batch,
+     * since a slow destination may never finish it before the timeout.
+     */
+    private int sendFirstBatch(List<ExportEvent> events) throws InterruptedException {
+        long firstAttemptNs = System.nanoTime();
         for (long delayMs = MIN_RETRY_DELAY_MS; ; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
+            int count = Math.min(batchSize, events.size());
+            long attemptNs = System.nanoTime();
             try {
-                destination.sendEvents(events);
+                destination.sendEvents(events.subList(0, count));
                 faults.clearFault(FAULT_KIND, name);
-                return;
+                if (count == batchSize && System.nanoTime() - attemptNs < FAST_BATCH_NS) {
+                    batchSize = Math.min(2 * batchSize, destination.getMaxBatchSize());
+                }
+                return count;
             } catch (IOException e) {
+                batchSize = Math.max(1, count / 2);
                 // A short failure raises no alarm, whose own events would have to be sent too.
-                if (delayMs == MAX_RETRY_DELAY_MS) {
+                if (System.nanoTime() - firstAttemptNs >= FAULT_DELAY_NS) {
                     faults.setFault(FAULT_KIND, name, "the destination confirms no event: " + e);
                 }
             }

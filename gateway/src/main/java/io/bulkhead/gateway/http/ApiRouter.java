@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * Before a handler runs, the caller's role, the names of the query parameters and the size of the body are checked.
  */
 public final class ApiRouter {
+    /** Holds an ID token that lists about 500 groups by UUID. */
+    public static final int MAX_HEADER_BYTES = 32 << 10;
+
     private static final Logger LOG = LoggerFactory.getLogger(ApiRouter.class);
     private static final String EVENT_STREAM = "text/event-stream";
     private static final String RETRY_AFTER_SECONDS = "1";
@@ -91,8 +94,7 @@ public final class ApiRouter {
             problem = new ProblemException(
                     414, "the request line exceeds " + HttpServerOptions.DEFAULT_MAX_INITIAL_LINE_LENGTH + " bytes");
         } else if (cause instanceof TooLongHttpHeaderException) {
-            problem = new ProblemException(
-                    431, "the headers exceed " + HttpServerOptions.DEFAULT_MAX_HEADER_SIZE + " bytes");
+            problem = new ProblemException(431, "the headers exceed " + MAX_HEADER_BYTES + " bytes");
         }
         endWithProblem(request.response().putHeader("Connection", "close"), problem)
                 .onComplete(unused -> request.connection().close());

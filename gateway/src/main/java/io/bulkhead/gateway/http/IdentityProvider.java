@@ -1,5 +1,7 @@
 package io.bulkhead.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.deployment.JsonFiles;
 import io.bulkhead.protocol.AccessRole;
@@ -10,6 +12,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.json.JsonObject;
 import io.vertx.core.net.PemTrustOptions;
+import io.vertx.ext.auth.JWTOptions;
 import io.vertx.ext.auth.NoSuchKeyIdException;
 import io.vertx.ext.auth.User;
 import io.vertx.ext.auth.authentication.TokenCredentials;
@@ -20,6 +23,7 @@ import io.vertx.ext.auth.oauth2.OAuth2Options;
 import io.vertx.ext.auth.oauth2.Oauth2Credentials;
 import io.vertx.ext.auth.oauth2.providers.OpenIDConnectAuth;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -44,6 +48,9 @@ public final class IdentityProvider {
 
     /** A key that the provider has withdrawn is accepted for this long, or for as long as the provider does not answer. */
     private static final long DISCOVERY_INTERVAL_MS = 300_000;
+
+    /** How far the provider's clock may be ahead. {@link Tokens} checks {@code exp} without it. */
+    private static final int CLOCK_LEEWAY_SECONDS = 60;
 
     /** Anyone can send a token with an unknown key. */
     private static final long MIN_DISCOVERY_INTERVAL_NS = 5_000_000_000L;
@@ -111,13 +118,23 @@ public final class IdentityProvider {
         Function<OAuth2Auth, Future<User>> verify =
                 oauth -> Future.succeededFuture().compose(unused -> oauth.authenticate(new TokenCredentials(jwt)));
         return getClient()
-                .compose(oauth -> verify.apply(oauth)
-                        .recover(failure -> failure instanceof NoSuchKeyIdException
-                                ? discoverAgain().compose(verify)
-                                : Future.failedFuture(failure))
-                        .recover(failure -> Future.failedFuture(createRejection(
-                                401,
-                                "the token has expired, or the identity provider has not signed it for this client"))))
+                .compose(
+                        oauth -> verify.apply(oauth)
+                                // A provider may replace a key and keep its ID.
+                                .recover(failure -> discoverAgain()
+                                        .compose(
+                                                verify,
+                                                unreachable -> Future.failedFuture(
+                                                        failure instanceof NoSuchKeyIdException
+                                                                ? unreachable
+                                                                : failure)))
+                                .recover(
+                                        failure -> Future.failedFuture(
+                                                failure instanceof ProblemException
+                                                        ? failure
+                                                        : createRejection(
+                                                                401,
+                                                                "the token has expired, or the identity provider has not signed it for this client"))))
                 .map(user -> createToken(user.attributes().getJsonObject("accessToken", new JsonObject())));
     }
 
@@ -187,10 +204,16 @@ public final class IdentityProvider {
     /** A new client has only the provider's present keys. */
     private Future<OAuth2Auth> startDiscovery() {
         discoveryStartNs = System.nanoTime();
+        // Vert.x omits the form encoding of RFC 6749, 2.3.1 in a Basic header. It needs the raw client ID as the
+        // audience.
+        boolean usesBasicHeader = URLEncoder.encode(config.clientId(), UTF_8).equals(config.clientId());
+        String secret = usesBasicHeader ? URLEncoder.encode(config.clientSecret(), UTF_8) : config.clientSecret();
         OAuth2Options options = new OAuth2Options()
                 .setSite(config.issuer())
                 .setClientId(config.clientId())
-                .setClientSecret(config.clientSecret().isEmpty() ? null : config.clientSecret())
+                .setClientSecret(secret.isEmpty() ? null : secret)
+                .setUseBasicAuthorization(usesBasicHeader)
+                .setJWTOptions(new JWTOptions().setLeeway(CLOCK_LEEWAY_SECONDS))
                 .setHttpClientOptions(httpOptions);
         return OpenIDConnectAuth.discover(vertx, options)
                 .timeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)

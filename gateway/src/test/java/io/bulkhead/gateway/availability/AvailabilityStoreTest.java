@@ -75,6 +75,20 @@ class AvailabilityStoreTest {
     }
 
     @Test
+    void unknownHealthDoesNotSplitAnOutage() throws Exception {
+        write(
+                1_000,
+                2_000,
+                observe("f", 1_000, DOWN),
+                observe("f", 1_100, UNKNOWN),
+                observe("f", 1_300, DOWN),
+                observe("f", 1_500, OK));
+
+        assertThat(read("f", 0, 2_000).outages()).containsExactly(new Outage(1_000, 1_500L, 300, "path_failed"));
+        assertThat(read("f", 1_200, 1_400).outages()).containsExactly(new Outage(1_000, null, 100, "path_failed"));
+    }
+
+    @Test
     void olderRecordsAndAnEarlierClockChangeNoObservedTime() throws Exception {
         write(1_000, 2_000, observe("f", 1_000, OK));
         write(1_500, 3_000, observe("f", 1_200, DOWN));

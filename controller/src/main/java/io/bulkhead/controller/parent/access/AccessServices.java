@@ -99,6 +99,7 @@ public final class AccessServices {
         writer.accept(AccessTable.RESTORE_TERM.createWrite(0, UInt64Value.of(term)));
         // The term is the time of the restore in microseconds, so it exceeds every lost sequence and alarm ID.
         auditLog.skipSequences(term);
+        alarms.recordRestore(term, environment.getWallTimeMs());
         tokens.suspendTokens(term / 1_000);
         auditLog.appendChange(AuditRecord.newBuilder()
                 .setTimeMs(environment.getWallTimeMs())

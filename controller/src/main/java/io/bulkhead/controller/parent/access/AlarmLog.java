@@ -105,14 +105,20 @@ final class AlarmLog {
                 timeMs);
     }
 
-    /** Clears each alarm that is not among {@code conditions}. */
+    /** Clears each alarm that is not among {@code conditions}, unless only an unreachable child could tell of its end. */
     void clearAlarms(List<Alarm> conditions, long timeMs) {
         Set<Condition> present = new HashSet<>();
         conditions.forEach(condition -> present.add(new Condition(condition.getKind(), condition.getSubject())));
+        List<Alarm> absences = conditions.stream()
+                .filter(condition -> condition.getKind().equals("domain_unreachable"))
+                .toList();
         for (AlarmRecord alarm : List.copyOf(activeAlarms.values())) {
-            if (!present.contains(getCondition(alarm))) {
+            if (present.contains(getCondition(alarm))) {
+                continue;
+            }
+            onsetTimesMs.remove(getCondition(alarm));
+            if (absences.stream().noneMatch(absence -> dependsOnChild(alarm, absence))) {
                 activeAlarms.remove(getCondition(alarm));
-                onsetTimesMs.remove(getCondition(alarm));
                 clearAlarm(alarm, AlarmEvent.Type.CLEARED, timeMs);
             }
         }
@@ -125,6 +131,28 @@ final class AlarmLog {
                 excessCount--;
             }
         }
+    }
+
+    /** Returns whether the condition of {@code alarm} comes from the reports of the child that {@code absence} names. */
+    private static boolean dependsOnChild(AlarmRecord alarm, Alarm absence) {
+        if (alarm.getSubject().startsWith(absence.getSubject() + "/")) {
+            // An operator's release takes effect without the region.
+            return !alarm.getKind().equals("domain_quarantined");
+        }
+        return alarm.getKind().startsWith("link_")
+                && !alarm.getKind().equals("link_overcommitted")
+                && absence.getUnreportedLinksList().contains(alarm.getSubject());
+    }
+
+    /** Tells the exports which alarms a restore has left. {@code sequence} exceeds those of all lost events. */
+    void recordRestore(long sequence, long timeMs) {
+        events.appendRecord(
+                Math.max(sequence, events.getLastSequence() + 1),
+                AlarmEvent.newBuilder()
+                        .setType(AlarmEvent.Type.RESET)
+                        .setTimeMs(timeMs)
+                        .build());
+        List.copyOf(activeAlarms.values()).forEach(alarm -> recordEvent(AlarmEvent.Type.RAISED, alarm, timeMs));
     }
 
     /** The first acknowledgement stands. */

@@ -23,6 +23,7 @@ import io.bulkhead.protocol.OverviewOrBuilder;
 import io.bulkhead.protocol.PortFault;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 public final class OverviewBuilder {
     private static final int MAX_CHILD_TEXT_LENGTH = 500;
     private static final int MAX_MEMBER_EVIDENCE_COUNT = 16;
+    private static final int MAX_UNREPORTED_LINK_COUNT = 128;
+    private static final int MAX_LINK_SUBJECT_LENGTH = 128;
 
     private final Environment environment;
     private final BoundaryTopology topology;
@@ -279,11 +282,14 @@ public final class OverviewBuilder {
     private void addDomainAlarms(Map<String, Alarm> alarms, Child child, DomainStatus status) {
         addTrustAlarm(alarms, child.id, status);
         if (child.getSession() == null) {
-            addAlarm(
+            Alarm added = addAlarm(
                     alarms,
                     "domain_unreachable",
                     child.id,
-                    "it has no leader with a session; its flows keep forwarding");
+                    "it has no leader with a session; its flows keep forwarding",
+                    1,
+                    List.of());
+            putAlarm(alarms, added.toBuilder().addAllUnreportedLinks(listUnreportedLinks(child)));
         } else if (trust.isSlow(child.number, environment.getTimeNs())) {
             addAlarm(alarms, "domain_slow", child.id, "it missed a deadline, and is a last resort for new paths");
         }
@@ -298,12 +304,26 @@ public final class OverviewBuilder {
                     alarm.getElementKeysList().stream()
                             .limit(AlarmLimits.MAX_ELEMENT_KEY_COUNT)
                             .toList());
-            if (alarm.getDrained()) {
-                alarms.put(
-                        added.getKind() + " " + added.getSubject(),
-                        added.toBuilder().setDrained(true).build());
-            }
+            List<String> unreportedLinks = alarm.getUnreportedLinksList().stream()
+                    .limit(MAX_UNREPORTED_LINK_COUNT)
+                    .filter(link -> link.length() <= MAX_LINK_SUBJECT_LENGTH)
+                    .map(link -> child.id + "/" + link)
+                    .toList();
+            putAlarm(alarms, added.toBuilder().setDrained(alarm.getDrained()).addAllUnreportedLinks(unreportedLinks));
         }
+    }
+
+    private List<String> listUnreportedLinks(Child child) {
+        return child.hasHadSession()
+                ? List.of()
+                : Arrays.stream(topology.exits[child.number])
+                        .filter(exit -> !topology.isOuterLink(exit >> 1))
+                        .mapToObj(exit -> topology.getLink(exit >> 1).getId())
+                        .toList();
+    }
+
+    private static void putAlarm(Map<String, Alarm> alarms, Alarm.Builder alarm) {
+        alarms.put(alarm.getKind() + " " + alarm.getSubject(), alarm.build());
     }
 
     private static String truncate(String text) {
