@@ -18,6 +18,16 @@ A model-made study on 20 machines had 8 to 10 honest domains made a last resort 
 
 The first rule replaced `hasTotalLimit`, which let only the retry of a refused flow wait, and only for a domain that acknowledged nothing.
 
+## In a region
+
+A region gives a domain 500 ms for a Reserve and 600 ms for a hop, so that it can answer within the parent's deadline. No flow through a slower domain was ever installed.
+Waiting longer would stall the region's acknowledgements, which are in order, for all flows. So both timeouts stay, and the flows that need the domain get a second way:
+
+- After a negotiation has failed without a dropped domain, the flow shows as refused, and negotiates once more with `waits_for_late_domains`. A domain that is not idle then has 2 s.
+- The region acknowledges a hop that waits in a backlog, reports its route as late, and later as confirmed. An update waits for that if the domain has an endpoint of its flow, or cannot be avoided.
+
+A domain of a region still completes nothing if a round takes it over 2 s, or a hop over 3 s. With four tiers, a late hop of an inner region counts as unconfirmed.
+
 ## What keeps a liar contained
 
 - **An overdue update yields.** It is cancelled, as before, once a flow has been refused for capacity in one of its other domains since it began, or while a member of its diversity group lacks paths.

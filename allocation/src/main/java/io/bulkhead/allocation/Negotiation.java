@@ -154,6 +154,11 @@ public final class Negotiation implements RoundSearch {
         return planner != null && planner.extendLimits();
     }
 
+    /** Returns whether a region has answered without one of its domains, which had failed that request. */
+    public boolean hasOmittedDomain() {
+        return planner != null && planner.hasOmittedDomain();
+    }
+
     private Planner getPlanner(TopologyView view) {
         if (planner == null) {
             planner = new Planner(

@@ -416,4 +416,8 @@ final class Planner {
                 findings,
                 ignoresCuts ? CutLedger.Charge.NONE : createFlowCuts(view).createCharge(view, next));
     }
+
+    boolean hasOmittedDomain() {
+        return findings.findRegionWithFaultyDomain() != BoundaryTopology.NO_DOMAIN;
+    }
 }

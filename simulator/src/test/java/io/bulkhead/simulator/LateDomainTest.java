@@ -11,14 +11,17 @@ import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.SwitchNode;
+import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transit domain x is honest and late. That costs time, but neither the flows that need it their update, nor x its trust. */
@@ -67,6 +70,23 @@ class LateDomainTest {
         assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(flow)))
                 .isLessThan(7 * delayMs - 3 * DEADLINE_MS / 2);
         assertThat(requestCount).hasValue(1);
+    }
+
+    /** The late domain is a transit domain of its region, or has the flow's destination. */
+    @ParameterizedTest
+    @CsvSource({"x, 200", "x, 400", "e, 200", "e, 400"})
+    void flowThatNeedsALateDomainOfARegionIsInstalled(String domainId, int delayMs) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                Map.of("p", "east", "x", "east", "q", "east", "e", "east"),
+                "100 a b e",
+                "900 a p x q e",
+                "2000 u v w");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+        delayMessages(fixture, domainId, delayMs);
+        fixture.runForMs(5_000);
+
+        assertThat(measureOutageMs(fixture, flow)).isLessThan(6 * DEADLINE_MS);
     }
 
     @Test

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Acts on a child's reports. Each part is checked against what that child may speak of: its own ports, the routes that
@@ -103,10 +104,12 @@ public final class ReportHandler {
         handleFailedRoutes(child, report, isCurrent, nowNs);
         report.getUpstreamNoticesList()
                 .forEach(notice -> engine.failures.notices.relayChildNotice(child, notice, nowNs));
-        // Each label costs time in proportion to its route's paths.
-        report.getUnconfirmedRoutesList().stream()
-                .distinct()
-                .forEach(label -> handleUnconfirmedRoute(child, label, nowNs));
+        forEachRoute(
+                child,
+                report.getUnconfirmedRoutesList(),
+                route -> engine.hopReports.onUnconfirmed(route, child, nowNs));
+        forEachRoute(child, report.getLateRoutesList(), route -> engine.hopReports.onLate(route, child, nowNs));
+        forEachRoute(child, report.getConfirmedRoutesList(), route -> engine.hopReports.onConfirmed(route, child));
         handleReplies(child, session, report);
         engine.resolveStatuses(
                 report.getIngressesList(), (status, flow) -> handleIngressStatus(child, status, flow, nowNs));
@@ -221,10 +224,12 @@ public final class ReportHandler {
         }
     }
 
-    private void handleUnconfirmedRoute(Child child, int label, long nowNs) {
-        Route route = routes.findRoute(label);
-        if (route != null && route.findDomainIndex(child.number) >= 0) {
-            engine.onRouteUnconfirmed(route, child.number, nowNs);
-        }
+    /** Each label costs time in proportion to its route's paths. A child's word counts only for routes that cross it. */
+    private void forEachRoute(Child child, List<Integer> labels, Consumer<Route> handler) {
+        labels.stream()
+                .distinct()
+                .map(routes::findRoute)
+                .filter(route -> route != null && route.findDomainIndex(child.number) >= 0)
+                .forEach(handler);
     }
 }

@@ -1,5 +1,7 @@
 package io.bulkhead.controller.region;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Route;
@@ -11,16 +13,28 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Acknowledges a parent's Commands, in order, once their hops are in the region's log and applied by its children. The
- * routes of a child that is absent or late are reported as unconfirmed, so that it cannot stall the whole region. Until then,
- * partial acknowledgements let the updates go on that do not need it.
+ * routes of a child that is absent or idle are reported as unconfirmed, so that it cannot stall the whole region. Until then,
+ * partial acknowledgements let the updates go on that do not need it. Those of a child with a backlog are reported as late
+ * instead, and as confirmed once it has applied them.
  */
 final class Acknowledgements {
     /** The routes whose hops one child has been sent. */
-    private record Wait(Child child, Session session, List<Route> routes) {}
+    private static final class Wait {
+        final Child child;
+        final Session session;
+        final List<Route> routes = new ArrayList<>();
+
+        Wait(Child child, Session session) {
+            this.child = child;
+            this.session = session;
+        }
+    }
 
     private static final class Pending {
         final PendingCommands commands;
@@ -46,6 +60,11 @@ final class Acknowledgements {
     private final UpwardReport report;
     private final ArrayDeque<Pending> queue = new ArrayDeque<>();
 
+    /** Those that the parent has been told are late, and their routes. */
+    private final Set<Wait> lateWaits = new LinkedHashSet<>();
+
+    private final Multiset<Route> lateRoutes = HashMultiset.create();
+
     Acknowledgements(RegionContext context, UpwardReport report) {
         this.context = context;
         this.report = report;
@@ -53,6 +72,8 @@ final class Acknowledgements {
 
     void onSessionEnded() {
         queue.clear();
+        lateWaits.clear();
+        lateRoutes.clear();
     }
 
     /** {@code routes} are those whose hops this step sends for the Commands, apart from removals. */
@@ -69,28 +90,48 @@ final class Acknowledgements {
         for (Route route : commands.getAwaited() ? routes : List.<Route>of()) {
             for (int index = route.getFirstHopIndex() + 1; index < route.domains.length; index++) {
                 if (route.domains[index] != context.topology().getOutsideDomain()) {
-                    awaitChild(pending, context.children().getChild(route.domains[index]), route, nowNs);
+                    awaitChild(pending, context.children().getChild(route.domains[index]), route);
                 }
             }
         }
     }
 
-    private void awaitChild(Pending pending, Child child, Route route, long nowNs) {
+    private void awaitChild(Pending pending, Child child, Route route) {
         Session session = child.getSession();
-        if (session == null || context.deadlines().getLagNs(session, nowNs) > getTimeoutNs(child)) {
+        if (session == null) {
             reportUnconfirmed(route, child);
             return;
         }
-        Wait wait = pending.waits.get(child.number);
-        if (wait == null) {
-            wait = new Wait(child, session, new ArrayList<>());
-            pending.waits.put(child.number, wait);
-            session.getOutbox().setAwaited(true);
-            // The child must also have the log position of these hops, or it could not show that the region has lost
-            // them.
-            context.batch().runAfterCommit(() -> session.runWhenApplied(() -> pending.waits.remove(child.number)));
+        pending.waits
+                .computeIfAbsent(child.number, unused -> beginWait(pending, child, session))
+                .routes
+                .add(route);
+    }
+
+    private Wait beginWait(Pending pending, Child child, Session session) {
+        Wait wait = new Wait(child, session);
+        session.getOutbox().setAwaited(true);
+        // The child must also have the log position of these hops, or it could not show that the region has lost them.
+        context.batch()
+                .runAfterCommit(() -> session.runWhenApplied(() -> {
+                    pending.waits.remove(child.number);
+                    endLateWait(wait, true);
+                }));
+        return wait;
+    }
+
+    private void endLateWait(Wait wait, boolean isApplied) {
+        if (!lateWaits.remove(wait)) {
+            return;
         }
-        wait.routes().add(route);
+        for (Route route : wait.routes) {
+            lateRoutes.remove(route);
+            if (!isApplied) {
+                reportUnconfirmed(route, wait.child);
+            } else if (!lateRoutes.contains(route)) {
+                report.setRouteLate(route.label, false);
+            }
+        }
     }
 
     /** Leaves time for the report within the parent's deadline, and for the report of a child that is a region. */
@@ -99,6 +140,10 @@ final class Acknowledgements {
     }
 
     void advance(ParentSession session, long nowNs) {
+        lateWaits.stream()
+                .filter(wait -> wait.child.getSession() != wait.session)
+                .toList()
+                .forEach(wait -> endLateWait(wait, false));
         for (Pending pending = queue.peek(); pending != null; pending = queue.peek()) {
             long receivedNs = pending.receivedNs;
             pending.waits.values().removeIf(wait -> abandonWait(wait, receivedNs, nowNs));
@@ -124,34 +169,49 @@ final class Acknowledgements {
             }
             if (pending.waits.size() < pending.reportedWaitCount
                     && pending.waits.values().stream()
-                            .allMatch(wait -> context.deadlines().getLagNs(wait.session(), nowNs) > getSlowLagNs())) {
+                            .allMatch(wait -> context.deadlines().getLagNs(wait.session, nowNs) > getSlowLagNs())) {
                 pending.reportedWaitCount = pending.waits.size();
                 PartialAcknowledgement.Builder partial =
                         report.editAwaited().addPartialAcknowledgementsBuilder().setSequence(pending.sequence);
                 pending.waits
                         .values()
-                        .forEach(wait -> wait.routes().forEach(route -> partial.addPendingRoutes(route.label)));
+                        .forEach(wait -> wait.routes.forEach(route -> partial.addPendingRoutes(route.label)));
             }
         }
     }
 
     /** Returns whether the wait has ended without an acknowledgement. */
     private boolean abandonWait(Wait wait, long startNs, long nowNs) {
-        long timeoutNs = getTimeoutNs(wait.child());
-        boolean isOverdue = context.deadlines().getWaitNs(startNs) > timeoutNs;
-        if (!isOverdue && wait.child().getSession() == wait.session()) {
+        long timeoutNs = getTimeoutNs(wait.child);
+        boolean hasSession = wait.child.getSession() == wait.session;
+        long sinceNs = Math.min(startNs, wait.session.getOldestUnappliedNs(nowNs));
+        if (hasSession && context.deadlines().getWaitNs(sinceNs) <= timeoutNs) {
             return false;
         }
-        if (context.deadlines().getIdleNs(wait.child(), startNs) > timeoutNs) {
-            context.trust().markSlow(wait.child().number, nowNs);
+        boolean isIdle = hasSession && context.deadlines().getIdleNs(wait.child, sinceNs) > timeoutNs;
+        if (isIdle) {
+            context.trust().markSlow(wait.child.number, nowNs);
         }
-        wait.routes().forEach(route -> reportUnconfirmed(route, wait.child()));
+        if (isIdle || !hasSession) {
+            wait.routes.forEach(route -> reportUnconfirmed(route, wait.child));
+            return true;
+        }
+        lateWaits.add(wait);
+        lateRoutes.addAll(wait.routes);
+        for (Route route : wait.routes) {
+            locateFault(route, wait.child);
+            report.setRouteLate(route.label, true);
+        }
         return true;
     }
 
-    private void reportUnconfirmed(Route route, Child child) {
+    private void locateFault(Route route, Child child) {
         int index = route.findDomainIndex(child.number);
         context.routes().locateFault(route, index, index);
+    }
+
+    private void reportUnconfirmed(Route route, Child child) {
+        locateFault(route, child);
         report.addUnconfirmedRoute(route.label);
     }
 }

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.region;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
@@ -119,7 +120,8 @@ final class ObservationRelay {
     void onChildReport(Child child, Report childReport) {
         childReport.getPortsList().forEach(status -> relayPort(child, status));
 
-        for (int label : childReport.getUnconfirmedRoutesList()) {
+        // The lateness of an inner region's domain ends an update of the group above.
+        for (int label : Iterables.concat(childReport.getUnconfirmedRoutesList(), childReport.getLateRoutesList())) {
             if (findRouteIn(child, label) != null) {
                 report.addUnconfirmedRoute(label);
             }

@@ -111,6 +111,7 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
         protected void configureReserve(Reserve.Builder reserve) {
             reserve.setIsPinned(request.reserve.getIsPinned())
                     .addAllPinnedLegIds(request.confinement.childLegIds())
+                    .setWaitsForLateDomains(request.reserve.getWaitsForLateDomains())
                     .setAvoidsFaultyLinks(request.reserve.getAvoidsFaultyLinks())
                     .setExcludesImpairedLinks(request.reserve.getExcludesImpairedLinks());
         }
@@ -420,7 +421,8 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
         }
         long waitNs = context.deadlines().getWaitNs(demand.getRoundStartNs());
         // A slow honest child may need several rounds, so only a request that has had to repeat some limits their sum.
-        boolean hasTotalLimit = demand.hasLostCapacity();
+        boolean isWaiting = request.reserve.getWaitsForLateDomains();
+        boolean hasTotalLimit = demand.hasLostCapacity() && !isWaiting;
         long deadlineNs = context.environment().getSettings().deadlineNs();
         if (waitNs + (hasTotalLimit ? demand.getMaxChargeNs() : 0) <= deadlineNs / 2) {
             return;
@@ -428,15 +430,17 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
         for (int domain :
                 IntStream.range(0, sessions.length).filter(demand::awaitsDomain).toArray()) {
             Child child = context.children().getChild(domain);
-            long timeoutNs = getTimeoutNs(request, domain);
-            if (waitNs > timeoutNs) {
-                if (context.deadlines().getIdleNs(child, demand.getRoundStartNs()) > timeoutNs) {
-                    context.trust().markSlow(domain, nowNs);
-                }
+            boolean isEndDomain = request.resolved.hasEndpointIn(domain);
+            boolean isIdle =
+                    context.deadlines().getIdleNs(child, demand.getRoundStartNs()) > getTimeoutNs(child, isEndDomain);
+            if (isIdle) {
+                context.trust().markSlow(domain, nowNs);
+            }
+            if (isIdle || waitNs > getTimeoutNs(child, isEndDomain || isWaiting)) {
                 timedOutDomains.set(domain);
                 dropDomain(demand, domain);
             } else if (hasTotalLimit
-                    && !request.resolved.hasEndpointIn(domain)
+                    && !isEndDomain
                     && demand.getChargeNs(domain) + context.deadlines().getExcessWaitNs(demand.getRoundStartNs())
                             > deadlineNs * 3 / 4) {
                 dropDomain(demand, domain);
@@ -453,12 +457,11 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
      * Each timeout leaves time to find other legs, or to answer, before the parent penalizes the whole region. A child that
      * is a region needs that time too.
      */
-    private long getTimeoutNs(Request request, int domain) {
+    private long getTimeoutNs(Child child, boolean isNeeded) {
         Settings settings = context.environment().getSettings();
-        boolean isRegion = context.children().getChild(domain).isRegion;
-        return request.resolved.hasEndpointIn(domain)
-                ? settings.endpointTimeoutNs() * (isRegion ? 5 : 4) / 6
-                : settings.deadlineNs() * (isRegion ? 3 : 2) / 4;
+        return isNeeded
+                ? settings.endpointTimeoutNs() * (child.isRegion ? 5 : 4) / 6
+                : settings.deadlineNs() * (child.isRegion ? 3 : 2) / 4;
     }
 
     /** Returns, once, whether a request has dropped {@code domain} after a timeout. */

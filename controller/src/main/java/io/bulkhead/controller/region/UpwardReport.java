@@ -17,7 +17,9 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** What a region's next report to its parent will say. Repeats are merged, so that no child can make it grow. */
@@ -27,6 +29,7 @@ final class UpwardReport {
     private Report.Builder report = Report.newBuilder();
     private IntSet failedRoutes = new IntLinkedOpenHashSet();
     private IntSet unconfirmedRoutes = new IntLinkedOpenHashSet();
+    private Map<Integer, Boolean> isLateByRoute = new LinkedHashMap<>();
     private Int2ObjectMap<PortStatus> ports = new Int2ObjectLinkedOpenHashMap<>();
     private Long2ObjectMap<IngressStatus> statuses = new Long2ObjectLinkedOpenHashMap<>();
     private Set<BrokenPath> brokenPaths = new LinkedHashSet<>();
@@ -77,6 +80,11 @@ final class UpwardReport {
     void addUnconfirmedRoute(int label) {
         editAwaited();
         unconfirmedRoutes.add(label);
+    }
+
+    void setRouteLate(int label, boolean isLate) {
+        editAwaited();
+        isLateByRoute.put(label, isLate);
     }
 
     void addFaultLocation(int label, String domainId) {
@@ -132,6 +140,13 @@ final class UpwardReport {
                 .addAllBrokenPaths(brokenPaths)
                 .addAllFaultLocations(faultLocations)
                 .addAllIngresses(statuses.values());
+        isLateByRoute.forEach((label, isLate) -> {
+            if (isLate) {
+                taken.addLateRoutes(label);
+            } else {
+                taken.addConfirmedRoutes(label);
+            }
+        });
         probeWaitStartsNs.forEach(startNs -> taken.addProbeWaitsUs(Ints.saturatedCast((nowNs - startNs) / 1_000)));
         counters.addTo(taken);
         replies.drainTo(taken);
@@ -147,6 +162,7 @@ final class UpwardReport {
         report = Report.newBuilder();
         failedRoutes = new IntLinkedOpenHashSet();
         unconfirmedRoutes = new IntLinkedOpenHashSet();
+        isLateByRoute = new LinkedHashMap<>();
         ports = new Int2ObjectLinkedOpenHashMap<>();
         statuses = new Long2ObjectLinkedOpenHashMap<>();
         brokenPaths = new LinkedHashSet<>();

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import com.google.common.primitives.Ints;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.LinkFaults;
@@ -345,6 +346,11 @@ final class ExclusionPolicy {
                 || levels.subList(0, level).stream()
                         .anyMatch(failed -> failed.domains().cardinality() == 1
                                 && failed.domains().get(child));
+    }
+
+    /** Returns whether {@code domain} has failed the flow before, and earlier searches have found no paths without it. */
+    boolean isUnavoidableSuspect(int domain) {
+        return level >= suspectLevelCount && Ints.contains(suspects, domain);
     }
 
     /** Returns whether the present search avoids any last resort that is not a whole child. */

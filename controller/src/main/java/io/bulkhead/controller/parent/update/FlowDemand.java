@@ -54,6 +54,7 @@ final class FlowDemand extends Demand {
     protected void configureReserve(Reserve.Builder reserve) {
         Update running = getUpdate();
         reserve.setIsPinned(running.isPinned)
+                .setWaitsForLateDomains(running.waitsForLateDomains)
                 .setExcludesImpairedLinks(running.excludesImpairedLinks)
                 .setAvoidsFaultyLinks(running.avoidsFaultyLinks);
         running.pinnedLegIds.forEach(reserve::addPinnedLegIds);

@@ -186,8 +186,8 @@ final class Installer implements RouteVerifier.Listener<Update> {
         }
     }
 
-    private void onHopsApplied(Update update, int lastDomain, long excessWaitNs) {
-        if (update.getPhase() == Update.Phase.PREPARING) {
+    void onHopsApplied(Update update, int lastDomain, long excessWaitNs) {
+        if (update.getPhase() == Update.Phase.PREPARING && !update.isWaiting()) {
             update.demand.chargeDomain(lastDomain, excessWaitNs);
             verifyUpdate(update, context.parent.getTimeNs());
         }

@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to give a flow new paths. From its commit on, the {@link PathState}s of those paths take over. */
@@ -46,6 +47,8 @@ final class Update {
         NONE,
         UNKNOWN
     }
+
+    record LateHop(int routeLabel, int region) {}
 
     final FlowDemand demand;
     final Flow flow;
@@ -104,6 +107,13 @@ final class Update {
     /** Of its latest negotiation. */
     Negotiation.@Nullable Options options;
 
+    /** That negotiation, if a child is a region. */
+    @Nullable
+    Negotiation negotiation;
+
+    /** It has found no path without a domain that a region has dropped as late. */
+    boolean waitsForLateDomains;
+
     Alternative alternative = Alternative.NOT_SOUGHT;
 
     /** The transit child that has used up its deadline, or -1, and when the latest search around it began. */
@@ -132,6 +142,9 @@ final class Update {
 
     /** The wait for the hops, while it is {@link Phase#PREPARING}. */
     private @Nullable Round hopRound;
+
+    /** The hops that regions have acknowledged, and reported as late. */
+    private List<LateHop> lateHops = List.of();
 
     private long phaseStartNs;
 
@@ -213,7 +226,24 @@ final class Update {
 
     /** Returns a domain whose answer or hops are awaited, and that satisfies {@code predicate}; or -1. */
     int findOutstandingDomain(IntPredicate predicate) {
+        for (LateHop hop : lateHops) {
+            if (predicate.test(hop.region())) {
+                return hop.region();
+            }
+        }
         return hopRound == null ? demand.findOutstandingDomain(predicate) : hopRound.findOutstanding(predicate);
+    }
+
+    void addLateHop(LateHop hop) {
+        removeLateHop(hop);
+        lateHops = Stream.concat(lateHops.stream(), Stream.of(hop)).toList();
+    }
+
+    /** Returns whether it has awaited {@code hop}. */
+    boolean removeLateHop(LateHop hop) {
+        int count = lateHops.size();
+        lateHops = lateHops.stream().filter(other -> !other.equals(hop)).toList();
+        return lateHops.size() < count;
     }
 
     /** Returns whether it waits for a domain or a probe, and not for the parent itself. */
