@@ -70,7 +70,20 @@ What stands in the way: its median is 100 ms slower, which was not profiled, and
 
 The second attempt's code was lost. One rule replaces its first change: **the retry of a planned refusal is a dry run,** which starts from the refusal's premises. The entry keeps its
 result meanwhile, and is negotiated with holds only once the dry run has found paths. A retry then takes no capacity that another could see, so retries cannot make each other's proofs lapse.
-At most 16 run at a time in a plan.
+At most 16 run at a time in a plan. Simulated with the workload's requests, a complete plan then takes about 800 rounds a second, and 200 to 300 flows are negotiated after the cut.
+
+Three alternating real runs of the planned fiber cut, on an idle machine with 32 cores. All passed the independent checker.
+
+| | Before (77361c9c) | Plans as holds (a32d3d91) |
+| --- | --- | --- |
+| p50, ms | 315, 329, 296 | 405, 375, 388 |
+| p99, ms | 349, 385, 333 | 460, 422, 423 |
+| p99.9, s | 1.9 to 2.1 | 2.6 to 3.1 |
+| Inversions (disconnected) | 351, 378, 361 (0) | 53, 81, 40 (1, 0, 0) |
+| Flows refused at the end | 1,760 to 1,790 | 1,976 to 2,003 |
+| False refusals of the lab's judge | 0 | [23, 18, 9](bugs/bug-false-refusals-after-planned-cut.md) |
+
+The further refusals are what the order costs. Simulated, about 110 fewer flows of priorities 6 and 7 lack their standby, and 370 more of priorities 3 to 5, which are narrower.
 
 ## Wrong guesses
 
@@ -85,6 +98,7 @@ At most 16 run at a time in a plan.
 
 - A plan has one entry for each flow, so a domain on it can have that flow negotiated. A second entry that avoids each domain would multiply the switch entries.
 - The holds of a missing flow are those of its first candidate. If that is rejected, a less urgent entry can take what a later one needs.
+- The retry of a refused pair counts the entry's own single path as taken. Such a flow can get one path from the plan and its standby by negotiation, although a pair would have fitted.
 - On a boundary link, a narrow flow displaces no wider one of its rank.
 - The parent cannot check an interior risk, so false ones still compete with other domains' interior risks.
 - Nothing takes capacity back from a committed entry. So a detour that is reported down after Go is a second failure, and its flow finds the capacity taken, as it does without a plan.
