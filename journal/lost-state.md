@@ -37,6 +37,7 @@ instant, made them frequent enough to trace. The causes:
 
 A domain cannot know that its only changed switch is a silent one. So every Hello lists the unread switches, and the parent keeps what is
 missing there. Stopping the whole domain until all switches are read was simpler, but one broken control connection would block it indefinitely.
+For the same reason, a switch whose rules lead to a silent one [is written after 1 s](bugs/bug-unread-switch-disables-another.md), with those rules unchanged.
 
 ## A parent or region
 

@@ -135,7 +135,9 @@ public interface DataPlane {
 
     record SegmentRule(int label, int nextLabel, int outPort) {}
 
-    record HopRule(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {}
+    /** {@code isLastHop} selects the reading of {@code start} that names an endpoint or a stream. */
+    record HopRule(
+            int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start, boolean isLastHop) {}
 
     record StreamRule(int stream, int endpoint, EthernetHeader header) {}
 

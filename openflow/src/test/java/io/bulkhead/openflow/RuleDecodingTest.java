@@ -45,7 +45,7 @@ class RuleDecodingTest {
         assertThat(rules)
                 .isEqualTo(new SwitchRules(
                         List.of(new SegmentRule(20, 21, PORT)),
-                        List.of(new HopRule(FIRST_BOUNDARY, 500, QueueClasses.BULK, 1_600, START)),
+                        List.of(new HopRule(FIRST_BOUNDARY, 500, QueueClasses.BULK, 1_600, START, false)),
                         List.of(new IngressRule(MATCH, QueueClasses.EXPEDITED, 2_559, entries)),
                         List.of(),
                         IntSet.of(PORT)));

@@ -56,6 +56,7 @@ import org.projectfloodlight.openflow.protocol.instruction.OFInstruction;
 import org.projectfloodlight.openflow.protocol.instruction.OFInstructionApplyActions;
 import org.projectfloodlight.openflow.protocol.instruction.OFInstructionWriteMetadata;
 import org.projectfloodlight.openflow.protocol.oxm.OFOxmEthDst;
+import org.projectfloodlight.openflow.protocol.oxm.OFOxmEthSrc;
 import org.projectfloodlight.openflow.protocol.oxm.OFOxmMplsLabel;
 import org.projectfloodlight.openflow.protocol.oxm.OFOxmTunnelId;
 import org.projectfloodlight.openflow.protocol.oxm.OFOxmVlanPcp;
@@ -88,6 +89,7 @@ final class RuleDecoder {
 
         long receiver;
         long metadata;
+        boolean setsSourceMac;
 
         private Actions(Actions state) {
             labels.addAll(state.labels);
@@ -118,6 +120,8 @@ final class RuleDecoder {
                 header.clearVlanId().clearPcp();
             } else if (action instanceof OFActionSetField set && set.getField() instanceof OFOxmEthDst mac) {
                 header.setDestinationMac(mac.getValue().getLong());
+            } else if (action instanceof OFActionSetField set && set.getField() instanceof OFOxmEthSrc) {
+                setsSourceMac = true;
             } else if (action instanceof OFActionSetField set && set.getField() instanceof OFOxmVlanVid vlan) {
                 header.setVlanId(vlan.getValue().getVlan());
             } else if (action instanceof OFActionSetField set && set.getField() instanceof OFOxmVlanPcp pcp) {
@@ -219,7 +223,8 @@ final class RuleDecoder {
                     label,
                     actions.queueClass,
                     QueueModel.computeReservedKbps(getMeteredRateKbps(entry)),
-                    createStart(actions)));
+                    createStart(actions),
+                    actions.setsSourceMac || actions.getLabel(0) != label));
         } else if (hasLabel && Pipeline.isStream(entry)) {
             addStream(Pipeline.toEndpoint(label), entry);
         } else if (IngressMatches.isClassifier(entry)) {

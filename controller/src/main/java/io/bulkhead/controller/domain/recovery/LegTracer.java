@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Follows the segments from a hop or ingress entry, to find the leg that it starts. */
 final class LegTracer {
     /**
-     * @param leg null if the packets are dropped on the way, or if the trace is not final
+     * @param leg null if the packets are dropped on the way; only the known links if the trace is not final
      * @param isFinal false if the packets reach a switch whose segments and fences are unknown
      */
     record Trace(@Nullable Leg leg, List<Integer> labels, boolean isFinal) {}
@@ -69,6 +69,10 @@ final class LegTracer {
         readSegments.put(switchNumber, byLabel);
     }
 
+    boolean areTraceable(int startSwitch, List<LegStart> starts) {
+        return starts.stream().allMatch(start -> traceLeg(startSwitch, start).isFinal());
+    }
+
     Trace traceLeg(int startSwitch, LegStart start) {
         IntList links = new IntArrayList();
         List<Integer> labels = new ArrayList<>();
@@ -79,8 +83,9 @@ final class LegTracer {
             int switchNumber = output.getEndSwitch();
             Int2ObjectMap<SegmentRule> segments = readSegments.get(switchNumber);
             if (segments == null && generations.isUnread(switchNumber)) {
-                return new Trace(
-                        null, labels, links.intStream().anyMatch(link -> interior.network.isLinkDown(link >> 1)));
+                return links.intStream().anyMatch(link -> interior.network.isLinkDown(link >> 1))
+                        ? new Trace(null, labels, true)
+                        : new Trace(graph.createLeg(startSwitch, links.toIntArray(), Leg.NO_EXIT_PORT), labels, false);
             }
             if (label == DataPlane.NO_LABEL) {
                 break;

@@ -31,19 +31,27 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Replaces what the log says about a switch that is {@linkplain SwitchGenerations ahead} of it with what the switch
- * forwards. Its segments and streams are adopted when it is read. Its hops and flows follow once all their legs can be traced, and until
- * then it is not written.
+ * forwards. Its segments and streams are adopted when it is read. Its hops and flows follow once all their legs can be traced.
+ * Until then it is not written, unless that times out: the rules that cannot be traced then become {@link RetainedRules}.
  */
 public final class RuleAdopter {
     private static final long RETRY_INTERVAL_NS = 20_000_000;
+
+    /** An attempt traces every retained rule, for as long as a switch is disconnected. */
+    private static final long RETAINED_RETRY_INTERVAL_NS = 250_000_000;
+
+    /** Below the time after which a switch that is not written counts as unavailable. */
+    private static final long TRACE_TIMEOUT_NS = 1_000_000_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(RuleAdopter.class);
+
+    private record Read(SwitchRules rules, long timeNs) {}
 
     private final DomainContext context;
     private final SwitchGenerations generations;
@@ -53,7 +61,8 @@ public final class RuleAdopter {
     private final IngressUpdater updater;
     private final PlanActivator activator;
     private final Supplier<LegTracer> tracer;
-    private final Int2ObjectMap<SwitchRules> waitingSwitches = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<Read> waitingSwitches = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<RetainedRules> retainedRules = new Int2ObjectLinkedOpenHashMap<>();
     /** The tables that were read before any switch was ahead. An ahead switch's entry may use one of their unlogged segments. */
     private final Int2ObjectMap<Supplier<SwitchRules>> undecodedReads = new Int2ObjectLinkedOpenHashMap<>();
 
@@ -93,8 +102,9 @@ public final class RuleAdopter {
             if (isAhead) {
                 tracer.get().setSegments(switchNumber, rules.segments());
                 adoptFences(switchNumber, rules.blockedPorts());
-                waitingSwitches.put(switchNumber, rules);
+                waitingSwitches.put(switchNumber, new Read(rules, context.environment.getTimeNs()));
             }
+            nextAttemptNs = Math.min(nextAttemptNs, context.environment.getTimeNs() + RETRY_INTERVAL_NS);
             context.dataPlane.flush(() -> {});
         } else {
             undecodedReads.put(switchNumber, decoder);
@@ -158,54 +168,103 @@ public final class RuleAdopter {
         if (!generations.isAnyAhead() && nowNs - adoptedAtNs >= context.settings.legDrainNs()) {
             context.legs.releaseAdoptedSegments();
         }
-        if (waitingSwitches.isEmpty() || nowNs - nextAttemptNs < 0) {
+        if ((waitingSwitches.isEmpty() && retainedRules.isEmpty()) || nowNs - nextAttemptNs < 0) {
             return false;
         }
-        nextAttemptNs = nowNs + RETRY_INTERVAL_NS;
-        int waitingCount = waitingSwitches.size();
+        boolean isChanged = adoptRetainedRules();
         for (int switchNumber : waitingSwitches.keySet().toIntArray()) {
-            SwitchRules rules = Objects.requireNonNull(waitingSwitches.get(switchNumber));
-            if (streamStarts(rules)
-                    .allMatch(
-                            start -> tracer.get().traceLeg(switchNumber, start).isFinal())) {
+            Read read = Objects.requireNonNull(waitingSwitches.get(switchNumber));
+            if (nowNs - read.timeNs >= TRACE_TIMEOUT_NS || isTraceable(switchNumber, read.rules)) {
                 waitingSwitches.remove(switchNumber);
-                adoptSwitch(switchNumber, rules);
-                adoptedAtNs = nowNs;
+                adoptSwitch(switchNumber, read.rules);
+                isChanged = true;
             }
         }
-        return waitingSwitches.size() < waitingCount;
+        nextAttemptNs = nowNs
+                + (waitingSwitches.isEmpty() && !retainedRules.isEmpty()
+                        ? RETAINED_RETRY_INTERVAL_NS
+                        : RETRY_INTERVAL_NS);
+        adoptedAtNs = isChanged ? nowNs : adoptedAtNs;
+        return isChanged;
     }
 
-    private static Stream<LegStart> streamStarts(SwitchRules rules) {
-        return Stream.concat(
-                rules.hops().stream().map(HopRule::start),
-                rules.ingresses().stream()
-                        .flatMap(rule -> rule.entries().stream())
-                        .map(IngressEntry::start));
+    private boolean isTraceable(int switchNumber, SwitchRules rules) {
+        return rules.hops().stream().allMatch(hop -> isTraceable(switchNumber, hop))
+                && rules.ingresses().stream().allMatch(ingress -> isTraceable(switchNumber, ingress));
+    }
+
+    private boolean isTraceable(int switchNumber, HopRule rule) {
+        return tracer.get().areTraceable(switchNumber, List.of(rule.start()));
+    }
+
+    private boolean isTraceable(int switchNumber, IngressRule rule) {
+        return tracer.get().areTraceable(switchNumber, RetainedRules.listStarts(rule));
     }
 
     private void adoptSwitch(int switchNumber, SwitchRules rules) {
         discardSwitch(switchNumber);
+        RetainedRules retained = new RetainedRules(context, hops, flows, tracer.get(), switchNumber);
         for (HopRule hop : rules.hops()) {
-            Leg leg = adoptLeg(switchNumber, hop.start());
-            if (leg != null) {
-                hops.adoptHop(hop, leg);
+            if (isTraceable(switchNumber, hop)) {
+                adoptHop(switchNumber, hop);
+            } else {
+                retained.retainHop(hop);
             }
         }
-        rules.ingresses().forEach(rule -> adoptFlow(switchNumber, rule));
+        for (IngressRule ingress : rules.ingresses()) {
+            if (isTraceable(switchNumber, ingress)) {
+                adoptFlow(switchNumber, ingress);
+            } else {
+                retained.retainIngress(ingress);
+            }
+        }
         if (!generations.hasRestarted(switchNumber)) {
             context.linkVerifier.ports.discardDrops(switchNumber);
         }
-        context.pipeline.addWrite(generations.markAdopted(switchNumber));
+        finishAdoption(switchNumber, retained);
+        context.dataPlane.resumeSwitch(switchNumber);
+        LOGGER.info(
+                "Adopted {} hops and {} flows from switch {}, except {} that lead to an unread switch",
+                rules.hops().size(),
+                rules.ingresses().size(),
+                context.interior.network.getSwitchId(switchNumber),
+                retained.countRules());
+    }
+
+    private boolean adoptRetainedRules() {
+        boolean isChanged = false;
+        for (int switchNumber : retainedRules.keySet().toIntArray()) {
+            RetainedRules retained = Objects.requireNonNull(retainedRules.get(switchNumber));
+            if (retained.releaseTracedRules(
+                    hop -> adoptHop(switchNumber, hop), ingress -> adoptFlow(switchNumber, ingress))) {
+                // An adopted leg may have been installed meanwhile, with other labels.
+                hops.reprogramHops();
+                flows.reprogramFlows();
+                finishAdoption(switchNumber, retained);
+                isChanged = true;
+            }
+        }
+        return isChanged;
+    }
+
+    private void finishAdoption(int switchNumber, RetainedRules retained) {
+        if (retained.countRules() == 0) {
+            retainedRules.remove(switchNumber);
+            context.pipeline.addWrite(generations.markAdopted(switchNumber));
+        } else {
+            retainedRules.put(switchNumber, retained);
+            generations.markPartlyAdopted(switchNumber);
+        }
         context.pipeline.markAwaited();
         context.interior.network.markFailure();
         context.dataPlane.flush(() -> {});
-        context.dataPlane.resumeSwitch(switchNumber);
-        LOGGER.info(
-                "Adopted {} hops and {} flows from switch {}",
-                rules.hops().size(),
-                rules.ingresses().size(),
-                context.interior.network.getSwitchId(switchNumber));
+    }
+
+    private void adoptHop(int switchNumber, HopRule rule) {
+        Leg leg = adoptLeg(switchNumber, rule.start());
+        if (leg != null) {
+            hops.adoptHop(rule, leg);
+        }
     }
 
     private void adoptFlow(int switchNumber, IngressRule rule) {

@@ -36,8 +36,9 @@ public final class UnreadSwitches {
         // A survey omits the removed flows that a silent switch may still forward.
         interior.inventory.getSwitchesList().stream()
                 .mapToInt(SwitchEntry::getNumber)
-                .filter(number ->
-                        hello.hasSurvey() ? !interior.network.isSwitchReady(number) : generations.isUnread(number))
+                .filter(number -> hello.hasSurvey()
+                        ? !isReadyAndAdopted(number)
+                        : generations.isUnread(number) || generations.isPartlyAdopted(number))
                 .forEach(listedSwitches::add);
         interior.inventory.getPortsList().stream()
                 .filter(port -> listedSwitches.contains(port.getSwitchNumber()))
@@ -48,6 +49,10 @@ public final class UnreadSwitches {
         if (hello.getUnreadPortsCount() + hello.getUnreadEndpointsCount() == 0) {
             reserveCapacity(0);
         }
+    }
+
+    private boolean isReadyAndAdopted(int switchNumber) {
+        return interior.network.isSwitchReady(switchNumber) && !generations.isPartlyAdopted(switchNumber);
     }
 
     /** Replaces the earlier reservation. The legs are unknown, so every link may carry {@code bandwidthKbps}. */
@@ -78,7 +83,7 @@ public final class UnreadSwitches {
     public boolean takeNewRead() {
         boolean isRead = isHelloAwaited
                 && (generations.countUnreadSwitches() < countAtHello
-                        || listedSwitches.intStream().anyMatch(interior.network::isSwitchReady));
+                        || listedSwitches.intStream().anyMatch(this::isReadyAndAdopted));
         isHelloAwaited &= !isRead;
         return isRead;
     }

@@ -7,7 +7,7 @@
  * from the meter. The parent recognizes each flow by its match, and supplies the request.
  *
  * <p>A restarted switch has no generation, so without the parent a power loss of the whole domain looks like old disks.
- * A switch with a leg through a silent switch is not written until that one is read. Each leader starts its path
- * versions at a random number, so they do not depend on the disks.
+ * A rule whose leg reaches a silent switch stays as it is until that one is read, and its own switch is written meanwhile.
+ * Each leader starts its path versions at a random number, so they do not depend on the disks.
  */
 package io.bulkhead.controller.domain.recovery;

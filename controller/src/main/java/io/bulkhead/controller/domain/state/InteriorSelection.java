@@ -86,7 +86,7 @@ public final class InteriorSelection {
 
     /** A switch that is ahead of the log may start legs on any link. */
     public boolean mayHaveUnknownLegs(DomainContext context) {
-        return !isEmpty() && context.generations.listAheadSwitches().length > 0;
+        return !isEmpty() && context.generations.isAnyAhead();
     }
 
     /** Returns the IDs of the installed and held legs that cross the selection, sorted. */

@@ -41,6 +41,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -118,6 +120,9 @@ public final class HopTable {
 
     /** The hops that share interior capacity with the paths that they are to replace. */
     private final Set<InstalledHop> overbookedHops = new LinkedHashSet<>();
+
+    /** The keys of {@link #retainHop}. */
+    private final LongSet retainedKeys = new LongOpenHashSet();
 
     private List<InstalledHop> dirtyHops = new ArrayList<>();
 
@@ -271,6 +276,29 @@ public final class HopTable {
         }
     }
 
+    /** Keeps a hop with an unknown leg in its switch, and keeps new hops from taking its label. */
+    public void retainHop(DataPlane.HopRule rule) {
+        retainedKeys.add(getKey(rule.routeLabel(), rule.boundaryPort()));
+        LegStart start = rule.start();
+        int limitClass = rule.queueClass() == QueueClasses.OVERBOOKED ? QueueClasses.STANDARD : rule.queueClass();
+        dataPlane.putHop(
+                rule.boundaryPort(),
+                rule.routeLabel(),
+                rule.queueClass(),
+                QueueModel.getHopLimit(rule.rateKbps(), limitClass),
+                rule.isLastHop()
+                        ? new LegStart(DataPlane.NO_LABEL, start.endpoint(), start.segmentLabel(), start.outPort())
+                        : start);
+    }
+
+    /** Ends {@link #retainHop}, and removes the hop from its switch unless it has been adopted. */
+    public void releaseRetainedHop(DataPlane.HopRule rule) {
+        retainedKeys.remove(getKey(rule.routeLabel(), rule.boundaryPort()));
+        if (findHop(rule.routeLabel(), rule.boundaryPort()) == null) {
+            dataPlane.removeHop(rule.boundaryPort(), rule.routeLabel());
+        }
+    }
+
     /** Follows a change of their legs' labels. */
     public void reprogramHops() {
         Iterables.concat(hops.values(), dormantHops.values()).forEach(this::programHop);
@@ -300,7 +328,8 @@ public final class HopTable {
     private void createHop(Hop hop, long nowNs) {
         Leg leg = holds.findLeg(hop.getLegId());
         int entrySwitch = interior.graph.findPortSwitch(hop.getEntryPort());
-        if ((leg == null || generations.isAhead(entrySwitch)) && generations.isUnread(entrySwitch)) {
+        if (retainedKeys.contains(getKey(hop))
+                || ((leg == null || generations.isAhead(entrySwitch)) && generations.isUnread(entrySwitch))) {
             // The switch may have the hop, or another with its label, although the log has lost it.
             reports.addUnconfirmedRoute(hop.getRouteLabel());
             return;
