@@ -122,6 +122,7 @@ Figures name synthetic reference workloads, which are not in this repository. `w
 - [The lab's faults, processes and client](lab.md)
 - [The lab on many machines](many-machines.md)
 - [Ten times the size](ten-times-the-size.md)
+- [Runs at the limits](runs-at-the-limits.md)
 - [The judge and the generator](judge-and-generator.md)
 - [The software switch: liveness, cost and evidence](software-switch.md)
 
