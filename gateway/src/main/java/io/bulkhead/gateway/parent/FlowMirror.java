@@ -1,12 +1,7 @@
 package io.bulkhead.gateway.parent;
 
-import io.bulkhead.model.DeliveryRules;
 import io.bulkhead.model.FlowState;
-import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.Receivers;
-import io.bulkhead.model.Refusal;
-import io.bulkhead.model.RefusalReason;
-import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.FlowAnnotation;
 import io.bulkhead.protocol.FlowFeed;
 import io.bulkhead.protocol.FlowHealth;
@@ -71,7 +66,6 @@ public final class FlowMirror {
     private long sequence;
     private long purgedSequence;
     private boolean hasMore;
-    private int hostMtu = Network.DEFAULT_HOST_MTU;
 
     public void addListener(Listener listener) {
         listeners.add(listener);
@@ -154,7 +148,7 @@ public final class FlowMirror {
         List<FlowRecord> changed = new ArrayList<>(feed.getFlowsCount());
         for (FlowRecord flow : feed.getFlowsList()) {
             FlowRecord record =
-                    flow.getSequence() > sequence ? joinRecord(applyDeliveryRules(mergeAnnotation(flow))) : null;
+                    flow.getSequence() > sequence ? joinRecord(applyDeliveryRefusal(mergeAnnotation(flow))) : null;
             if (record != null) {
                 applyRecord(record);
                 changed.add(record);
@@ -195,25 +189,13 @@ public final class FlowMirror {
                 .build();
     }
 
-    /** Another value can change the state of any flow, so it starts a new copy. */
-    void setHostMtu(int newHostMtu) {
-        if (newHostMtu != hostMtu && sequence > 0) {
-            clear();
-        }
-        hostMtu = newHostMtu;
-    }
-
-    private FlowRecord applyDeliveryRules(FlowRecord flow) {
-        InvalidFieldException error =
-                flow.getState() == FlowState.INSTALLED ? DeliveryRules.findError(flow.getSpec(), hostMtu) : null;
-        return error == null
-                ? flow
-                : flow.toBuilder()
+    private static FlowRecord applyDeliveryRefusal(FlowRecord flow) {
+        return flow.getState() == FlowState.INSTALLED && flow.hasDeliveryRefusal()
+                ? flow.toBuilder()
                         .setState(FlowState.REFUSED)
-                        .setRefusal(Refusal.newBuilder()
-                                .setReason(RefusalReason.INVALID_REQUEST)
-                                .setDetail(error.getMessage()))
-                        .build();
+                        .setRefusal(flow.getDeliveryRefusal())
+                        .build()
+                : flow;
     }
 
     private @Nullable FlowRecord joinRecord(FlowRecord flow) {

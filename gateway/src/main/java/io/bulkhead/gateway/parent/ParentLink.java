@@ -230,7 +230,6 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
         tokenSet = leadership.getTokenSet();
         if (!leadership.getInventory().equals(inventory.getInventory())) {
             inventory = new InventoryIndex(leadership.getInventory());
-            mirror.setHostMtu(inventory.getHostMtu());
         }
         connection.send(GatewayMessage.newBuilder()
                 .setSubscribe(Subscribe.newBuilder().setAfterSequence(mirror.getSequence()))

@@ -42,6 +42,9 @@ public final class Flow {
     boolean isSuperseded;
     boolean isInvalid;
 
+    /** Why a stored request loses some packets within its rate. No put that is accepted has one. */
+    public @Nullable Refusal deliveryRefusal;
+
     @Nullable
     Flow reverse;
 
@@ -137,6 +140,7 @@ public final class Flow {
 
     void setSpec(FlowSpec newSpec) {
         spec = newSpec;
+        deliveryRefusal = null;
         // These copies spare cache misses.
         priority = spec.getPriority();
         isDiverse = spec.getDiversityCount() > 0;

@@ -58,6 +58,9 @@ public final class FlowRecords {
         if (flow.refusal != null) {
             record.setRefusal(flow.refusal);
         }
+        if (flow.deliveryRefusal != null) {
+            record.setDeliveryRefusal(flow.deliveryRefusal);
+        }
         if (flow.health != null) {
             record.setHealth(flow.health);
         }
@@ -200,6 +203,7 @@ public final class FlowRecords {
         flow.isDeleteRequested = record.getDeleteRequested();
         flow.isSuperseded = record.getSuperseded();
         flow.groupRevision = record.getGroupRevision();
+        flow.deliveryRefusal = record.hasDeliveryRefusal() ? record.getDeliveryRefusal() : null;
         if (record.getIsInvalid()) {
             flow.markInvalid();
         }

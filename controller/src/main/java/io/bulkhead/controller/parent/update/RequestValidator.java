@@ -3,14 +3,18 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRecords;
 import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.model.DeliveryRules;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.Receivers;
+import io.bulkhead.model.Refusal;
 import io.bulkhead.model.match.EndpointRules;
 import io.bulkhead.model.match.MatchConflicts;
 import io.bulkhead.model.match.MatchRules;
 import io.bulkhead.model.match.Selector;
+import io.bulkhead.model.network.Network;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +26,14 @@ final class RequestValidator {
     private final Requests requests;
     private final FlowTable flows;
     private final EndpointRules rules;
+    private final int hostMtu;
 
     RequestValidator(EngineContext context, Requests requests) {
         this.context = context;
         this.requests = requests;
         flows = context.parent.flows();
         rules = new EndpointRules(context.parent.topology()::findEndpoint);
+        hostMtu = Network.getHostMtu(context.parent.topology().getInventory());
     }
 
     /** Has {@link #checkRequest} run for {@code flow} if it fails a check. All flows must have been restored. */
@@ -35,6 +41,18 @@ final class RequestValidator {
         if (isActive(flow) && (findEndpointError(flow) != null || findConflict(flow) != null)) {
             FlowTask.of(flow).needsRequestCheck = true;
             context.schedule.scheduleFlow(flow);
+        }
+        if (isActive(flow) && flow.getInherited() == null) {
+            checkDelivery(flow);
+        }
+    }
+
+    private void checkDelivery(Flow flow) {
+        InvalidFieldException error = DeliveryRules.findError(flow.getSpec(), hostMtu);
+        Refusal refusal = error == null ? null : FlowRecords.createInvalidRefusal(error);
+        if (!Objects.equals(refusal, flow.deliveryRefusal)) {
+            flow.deliveryRefusal = refusal;
+            context.log.publishFlow(flow);
         }
     }
 
