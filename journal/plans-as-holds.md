@@ -83,6 +83,9 @@ Three alternating real runs of the planned fiber cut, on an idle machine with 32
 | Flows refused at the end | 1,760 to 1,790 | 1,976 to 2,003 |
 | False refusals of the lab's judge | 0 | [23, 18, 9](bugs/bug-false-refusals-after-planned-cut.md) |
 
+After the fix of those false refusals, three more runs (d7d80fc8, not alternating) passed both checkers. They had a p50 of 370, 396 and 339 ms, a p99 of 419, 432 and 381 ms, and a p99.9 of 2.4 to 2.7 s.
+No disconnected flow was an inversion; the sampled standbys were 49, 85 and 91 after 2 s, and 48, 119 and 140 after 10 s. 524, 475 and 454 flows that fitted were refused or pending after 2 s, and none after 5 s.
+
 The further refusals are what the order costs. Simulated, about 110 fewer flows of priorities 6 and 7 lack their standby, and 370 more of priorities 3 to 5, which are narrower.
 
 ## Wrong guesses

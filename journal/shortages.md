@@ -145,6 +145,9 @@ The prototype of the third row read each domain's bottleneck and its free bandwi
 - **Each installed retry frees capacity elsewhere,** when it moves a survivor. From such a release to the next flow's commit takes at least six rounds, so with rounds of 200 ms some flow is late until that cascade ends.
 - With CPU time, the parent's thread was busy with first negotiations for 4 to 8 s, so no rule for retries can give 0 after 5 s. That needs a faster storm.
 
+**Real runs with the second row still miss the goal.** Three of `carrier-cut` on 32 idle cores (86bb4613) had a p99 of 11.6, 9.6 and 10.3 s, and 1,982, 1,953 and 1,979 late flows after 5 s.
+The lab's judge found about 10,000 false refusals during each, and one run failed the independent checker with 3 at its end.
+
 Not built: one proof for all flows to a destination, whatever their source. Half of the refusals end at one hub, so it would spare most repeated searches. It needs a search that proves the lack of a pair from the destination's side alone.
 
 ## Wrong guesses

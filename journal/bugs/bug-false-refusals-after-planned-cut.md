@@ -14,5 +14,6 @@
   | All changes; rounds of 160 ms | 10 | 911 | 1.10 | 12 |
   | All changes; rounds of 40 ms and 0.6 of the parent's measured CPU time | not counted | 843 | 1.83 | 0 |
 
+  In three real runs with the fix, the judge found none.
 - **Cost:** if a link has less room than the plan expected, the standby of a disconnected flow can precede the standby of a more urgent flow that has a path. A second cut finds no plan for 3 s longer.
 - **Tests:** `PlannedRefusalTest.disconnectedFlowsDoNotWaitForAMovedSurvivor` and `RefusalRetryTest.flowsThatAPlanHasRefusedAreNegotiatedOnlyOnceCapacityIsFreed`.
