@@ -22,6 +22,8 @@ A restored flow that its source lacks, and whose revision the record covers, bec
 
 A lying source can withhold its own flows in a recovery, and no others.
 
+A model-made tester found that a deleted flow was not withheld if a later flow of another ID had its match, so a discard installed it. Such an entry is no longer matched with that flow.
+
 ## Cost
 
 Each delete is one more write in its source, and in each region above that. A full table adds about 1.3 MB to a survey (computed, not measured).

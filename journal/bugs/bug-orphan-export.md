@@ -8,6 +8,8 @@
 
 **Fix.** The export states every field but the description, and has the latest request of each ID. A put that takes an orphan over deletes the stored flows that are refused for its packets. A delete removes no entry with another ID.
 A request that an intact child holds without a path is now an orphan too; it was removed, or replaced by the backup's.
+A model-made tester then found that such a put also deleted a flow that was put after the restore, which now gets the put a 409.
+The export also lacked the requests of intact domains below a region that had lost its disks. A region now relays those of up to 256 bytes.
 
 **Cost.** A stored flow whose orphan has lost its last path stays down until the operator imports or discards that.
 

@@ -98,7 +98,8 @@ final class OrphanIT {
     private static void discardOneOrphan(BulkheadClient client, Path clientFile) throws IOException {
         List<Orphan> orphans = client.listOrphans().orphans();
         assertThat(orphans).map(Orphan::spec).containsExactly(MODIFIED, KEPT, DISCARDED);
-        assertThat(orphans).map(Orphan::storedFlowId).containsExactly("modified", "former-name", null);
+        assertThat(orphans).map(Orphan::storedFlowId).containsExactly("modified", null, null);
+        assertThat(client.getFlow("former-name", Duration.ZERO).reason()).isEqualTo(RefusalReason.WITHHELD);
         assertThat(client.getFlow("deleted", Duration.ZERO).reason()).isEqualTo(RefusalReason.WITHHELD);
         assertThat(client.getFlow("modified", Duration.ZERO).reason()).isEqualTo(RefusalReason.ORPHAN);
         assertThat(runCommand("alarm", "list", "--client", clientFile)).contains("unknown_flows", "state_recovery");

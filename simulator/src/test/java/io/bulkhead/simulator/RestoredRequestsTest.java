@@ -5,13 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.FlowChange;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Orphan;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.Submit;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.runtime.Conditions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -139,6 +146,11 @@ class RestoredRequestsTest {
         start(hasRegions);
         FlowSpec stored = chain.putFlow(chain.createFlow("a", "c"), 500);
         getParent().saveBackup();
+        // As after a delete by an earlier release. With a record of it, the stored flow would be withheld.
+        for (String id : List.of("a", "west")) {
+            chain.liar.getScript(id).commandFilter =
+                    commands -> commands.toBuilder().clearDeletions().build();
+        }
         chain.deleteFlow(stored, 1_000);
         FlowSpec renamed = watchFlow(chain.putFlow(stored.toBuilder().setId("renamed"), 1_000));
         restoreParent();
@@ -216,6 +228,66 @@ class RestoredRequestsTest {
         chain.runForMs(6_000);
         assertInstalled(stored);
         assertRecovered();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void deletedFlowStaysWithheldBesideAnOrphanWithItsMatch(boolean hasRegions, boolean discardsOrphan) {
+        start(hasRegions);
+        FlowSpec stored = chain.putFlow(chain.createFlow("a", "c"), 500);
+        getParent().saveBackup();
+        chain.deleteFlow(stored, 1_000);
+        FlowSpec renamed = chain.putFlow(stored.toBuilder().setId("renamed"), 1_000);
+        if (!discardsOrphan) {
+            watchFlow(renamed);
+        }
+        restoreParent();
+
+        if (discardsOrphan) {
+            new OrphanClient(chain).discardAllOrphans();
+        } else {
+            chain.putFlow(renamed.toBuilder(), 0);
+        }
+        chain.runForMs(8_000);
+
+        assertThat(chain.getRecord(stored).getRefusal().getReason()).isEqualTo(RefusalReason.WITHHELD);
+        assertThat(chain.isForwarding(renamed)).isEqualTo(!discardsOrphan);
+        assertRecovered();
+    }
+
+    @Test
+    void takeoverDeletesNoFlowThatWasPutAfterTheRestore() {
+        start(false);
+        getParent().saveBackup();
+        FlowSpec lost = chain.putFlow(
+                chain.createFlow("a", "c").setProtocol(IpProtocol.ANY).clearPort(), 500);
+        restoreParent();
+        FlowSpec overlapping = chain.putFlow(chain.createFlow("a", "c"), 3_000);
+
+        List<LeaderMessage> replies = new ArrayList<>();
+        chain.cluster
+                .getOperator()
+                .sendRequest(
+                        GatewayMessage.newBuilder()
+                                .setSubmit(Submit.newBuilder()
+                                        .addChanges(FlowChange.newBuilder().setPut(lost))),
+                        replies::add);
+        chain.runForMs(3_000);
+
+        assertThat(replies.get(0).getSubmitReply().getOutcomes(0).getCode()).isEqualTo(Outcome.Code.DUPLICATE_MATCH);
+        assertThat(chain.getRecord(overlapping).getRefusal().getReason()).isEqualTo(RefusalReason.ORPHAN);
+    }
+
+    @Test
+    void regionWithoutDisksRelaysTheRequestOfAnIntactDomain() {
+        start(true);
+        getParent().saveBackup();
+        FlowSpec lost = chain.putFlow(chain.createFlow("a", "c"), 500);
+        chain.cluster.getGroup("west").loseDisks(false, SECOND_NS);
+
+        restoreParent();
+
+        assertThat(new OrphanClient(chain).listOrphans()).map(Orphan::getSpec).containsExactly(lost);
     }
 
     private void start(boolean hasRegions) {

@@ -170,7 +170,11 @@ class UntracedPathTest {
         String slow = addLink(transit, destination, 5_000);
         // Without the checker, for which a restored flow is a lost delete.
         Fabric fabric = new Fabric(scheduler, builder.build());
-        Cluster cluster = new Cluster(scheduler, fabric, Map.of(), DomainWrapper.NONE, ParentMode.MODEL);
+        // With a record of its delete, the first member would be withheld.
+        ScriptedLiar liar = new ScriptedLiar();
+        liar.getScript("a").commandFilter =
+                commands -> commands.toBuilder().clearDeletions().build();
+        Cluster cluster = new Cluster(scheduler, fabric, Map.of(), liar, ParentMode.MODEL);
         FlowSpec first = createSpec(1).setDiversityGroup("group").build();
         FlowSpec second = createSpec(2)
                 .setSource(getEndpointId("b", 0))

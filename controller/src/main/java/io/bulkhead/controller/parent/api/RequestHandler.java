@@ -173,7 +173,7 @@ public final class RequestHandler {
     }
 
     /**
-     * Returns the stored flows that a put of {@code spec} deletes, because it takes an orphan over for whose packets they are refused.
+     * Returns the restored flows that a put of {@code spec} deletes, because it takes an orphan over for whose packets they are refused.
      * The lost log must have deleted them, or changed their matches.
      */
     private Set<String> listReplacedIds(FlowSpec spec, FlowOverlay overlay) {
@@ -181,8 +181,10 @@ public final class RequestHandler {
             return Set.of();
         }
         Set<String> ids = overlay.listOverlappingIds(spec);
-        ids.removeIf(id ->
-                overlay.hasChange(id) || flows.listByRequestId(id).stream().noneMatch(StateRecovery::isSuperseded));
+        ids.removeIf(id -> overlay.hasChange(id)
+                || flows.listByRequestId(id).stream()
+                        .noneMatch(flow ->
+                                StateRecovery.isSuperseded(flow) && !counters.isRevisionAfterLoss(flow.getRevision())));
         return ids;
     }
 

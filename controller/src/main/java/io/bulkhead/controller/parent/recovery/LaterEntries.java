@@ -14,11 +14,14 @@ import java.util.stream.LongStream;
 
 /** Tells whether a surveyed entry is for a later request than the top group's log has for its match. */
 public final class LaterEntries {
+    /** A child chooses the size of its requests, and must not make its region's Hello too large. */
+    private static final int MAX_RELAYED_SPEC_BYTES = 256;
+
     private LaterEntries() {}
 
     public static boolean isLater(SurveyedFlow entry, Flow direction, Counters counters) {
         long revision = getRevision(entry);
-        if (revision != 0 && direction.isDeleteRequested() && getIdHash(entry) != hashId(direction.getSpec())) {
+        if (direction.isDeleteRequested() && hasOtherId(entry, direction)) {
             // The match has passed to another flow, which this delete does not name.
             return true;
         }
@@ -35,6 +38,11 @@ public final class LaterEntries {
                                         && (counters.isFromBackup()
                                                 || contradictsRequest(entry, path, direction.getSpec()))
                                 : counters.isVersionAfterLog(path.getVersion()));
+    }
+
+    /** Returns whether {@code entry} is known to be for a request with another ID than that of {@code direction}. */
+    public static boolean hasOtherId(SurveyedFlow entry, Flow direction) {
+        return getRevision(entry) != 0 && getIdHash(entry) != hashId(direction.getSpec());
     }
 
     /** Returns whether the request of {@code direction} is known to have been made after that of {@code entry}. */
@@ -65,7 +73,9 @@ public final class LaterEntries {
     }
 
     public static RelayedRequest relayRequest(SurveyedFlow entry) {
+        FlowSpec spec = getSpec(entry);
         return RelayedRequest.newBuilder()
+                .setSpec(spec.getSerializedSize() <= MAX_RELAYED_SPEC_BYTES ? spec : FlowSpec.getDefaultInstance())
                 .setRevision(getRevision(entry))
                 .setSpecHash(getSpecHash(entry))
                 .setIdHash(getIdHash(entry))
@@ -73,10 +83,17 @@ public final class LaterEntries {
     }
 
     /** Returns the revision of the request that the entry's domain has, or 0 if it has lost that. */
-    private static long getRevision(SurveyedFlow entry) {
+    static long getRevision(SurveyedFlow entry) {
         return entry.hasRelayedRequest()
                 ? entry.getRelayedRequest().getRevision()
                 : entry.getRequest().getRevision();
+    }
+
+    /** Returns the request that the entry's domain has, which is incomplete if that has lost it or a region could not relay it. */
+    static FlowSpec getSpec(SurveyedFlow entry) {
+        return entry.hasRelayedRequest()
+                ? entry.getRelayedRequest().getSpec()
+                : entry.getRequest().getSpec();
     }
 
     private static long getSpecHash(SurveyedFlow entry) {

@@ -138,8 +138,7 @@ public final class OrphanTable {
         Orphan orphan = orphans.isEmpty() ? null : orphans.get(formatMatch(new EntryMatch(entry.getRequest())));
         return orphan != null
                 && orphan.getIsDiscarded()
-                && ((orphan.getRevision() != 0
-                                && orphan.getRevision() == entry.getRequest().getRevision())
+                && ((orphan.getRevision() != 0 && orphan.getRevision() == LaterEntries.getRevision(entry))
                         || entry.getPathsList().stream()
                                 .anyMatch(path -> orphan.getVersionsList().contains(path.getVersion())));
     }
@@ -226,25 +225,26 @@ public final class OrphanTable {
                 .setPort(request.getSpec().getPort())
                 .setReverse(request.getReverse())
                 .addAllVersions(versions)
-                .setRevision(request.getRevision())
+                .setRevision(LaterEntries.getRevision(entry))
                 .setBandwidthKbps(getBandwidthKbps(entry));
         if (request.hasMatch()) {
             orphan.setMatch(request.getMatch());
         }
-        FlowSpec spec = findSpec(request);
+        FlowSpec spec = findSpec(request, LaterEntries.getSpec(entry));
         return (spec == null ? orphan : orphan.setSpec(spec)).build();
     }
 
     /** Returns the request that the child claims, if a put of it would name the entry's match. */
-    private @Nullable FlowSpec findSpec(Ingress request) {
-        EndpointEntry destination =
-                context.topology().findEndpoint(request.getSpec().getDestination());
-        if (request.getReverse() || destination == null) {
+    private @Nullable FlowSpec findSpec(Ingress request, FlowSpec claimed) {
+        EndpointEntry destination = context.topology().findEndpoint(claimed.getDestination());
+        if (request.getReverse()
+                || destination == null
+                || !claimed.getSource().equals(request.getSpec().getSource())) {
             return null;
         }
         try {
-            FlowSpec spec = FlowSpecs.validate(Receivers.toRequest(request.getSpec()));
-            return EntryMatch.fromSpec(request.getSpec(), context.topology()).equals(new EntryMatch(request))
+            FlowSpec spec = FlowSpecs.validate(Receivers.toRequest(claimed));
+            return EntryMatch.fromSpec(claimed, context.topology()).equals(new EntryMatch(request))
                             && Receivers.listDestinations(spec).contains(destination.getId())
                     ? spec
                     : null;

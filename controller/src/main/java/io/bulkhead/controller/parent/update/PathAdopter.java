@@ -5,6 +5,7 @@ import com.google.common.collect.Multimaps;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.recovery.ChildSurveys;
 import io.bulkhead.controller.parent.recovery.EntryMatch;
+import io.bulkhead.controller.parent.recovery.LaterEntries;
 import io.bulkhead.controller.parent.recovery.Orphans;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.InheritedFlow;
@@ -164,9 +165,12 @@ final class PathAdopter {
     }
 
     /** A deleted flow and its successor can have one match, and a region's log may lack the successor. */
-    private static @Nullable Flow selectFlow(List<Flow> candidates, SurveyedFlow surveyed, boolean canBeOrphan) {
+    private @Nullable Flow selectFlow(List<Flow> candidates, SurveyedFlow surveyed, boolean canBeOrphan) {
         return candidates.stream()
                 .filter(direction -> mayOwnEntry(direction, surveyed, canBeOrphan))
+                // A discard of the entry would revive a deleted flow whose match has passed to another.
+                .filter(direction ->
+                        !(context.laterDeletes.isDeleted(direction) && LaterEntries.hasOtherId(surveyed, direction)))
                 .max(Comparator.comparing((Flow direction) -> hasActivePath(direction, surveyed))
                         .thenComparing(direction ->
                                 direction.getInherited() != null && direction.getInherited().ownsAdoptedEntry)
