@@ -12,3 +12,6 @@ A restarted gateway does not know the earlier condition, so flows that are unkno
 **Cost.** Such a flow can delay the clearing of an alarm that was about other flows.
 
 **Tests.** `FlowAlarmTest.acknowledgedAlarmLastsWhileTheHealthIsUnknown` and `restartedGatewayClearsNoAlarmWhileTheHealthIsUnknown`, and `AvailabilityStoreTest.unknownHealthDoesNotSplitAnOutage`.
+
+**Still open.** In two reruns with regions on a starved host, the cut was one outage and the alarm stayed acknowledged, but the report began with another outage, `not_installed`, of 1.5 and 0.2 s.
+In the second, the history shows that the new flow was `refused` for that time, because its region was slow. That is a [known issue](../../docs/known-issues.md).
