@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Test in `LateDomainTest` |
 | --- | --- | --- |
-| If its only transit domain needed 1.2 s for a hop, a flow stayed down for over 60 s. With two such domains it took 13.4 s. | Each attempt was cancelled at the deadline, and installed its hops again. | `onlyAttemptGoesOnWhileItsFlowShowsAsRefused`, `flowThatNeedsOneOfTwoLateDomainsIsInstalled` |
+| If its only transit domain needed 1.2 s for a hop, a flow stayed down for over 60 s in 0.5.0, and for 4 s just before this fix. With two such domains it took 13.4 s. | Each attempt was cancelled at the deadline, and installed its hops again. | `onlyAttemptGoesOnWhileItsFlowShowsAsRefused`, `flowThatNeedsOneOfTwoLateDomainsIsInstalled` |
 | In a region, the same held for a domain that needed 0.8 s for a hop, also for the flows that end in it. | The region dropped it after 500 ms, or reported its hop as unconfirmed after 600 ms. | `flowThatNeedsALateDomainOfARegionIsInstalled` |
 | A paused domain that a flow never crosses turned its reroute of 430 ms into 2,530 ms, with a refusal. | The flow waited 750 ms for its grant, and its transit domain was charged for that. | `waitForAGrantCountsAgainstNoDomain` |
 | A domain that gave a hold to a more urgent flow became the flow's last resort. | It was charged the update's whole age. | `displacementAfterAWaitForTheGrantMakesNoDomainALastResort` |

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transit domain x is honest and late. That costs time, but neither the flows that need it their update, nor x its trust. */
 class LateDomainTest {
@@ -87,6 +88,23 @@ class LateDomainTest {
         fixture.runForMs(5_000);
 
         assertThat(measureOutageMs(fixture, flow)).isLessThan(6 * DEADLINE_MS);
+    }
+
+    /** The outer region reports the inner one's late hop as unconfirmed. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowThatNeedsALateDomainOfAnInnerRegionIsInstalled() {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                Map.of("p", "inner", "x", "inner", "q", "inner", "inner", "outer"),
+                "100 a b e",
+                "900 a p x q e",
+                "2000 u v w");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+        delayMessages(fixture, "x", 400);
+        fixture.runForMs(5_000);
+
+        assertThat(measureOutageMs(fixture, flow)).isLessThan(10 * DEADLINE_MS);
     }
 
     @Test
