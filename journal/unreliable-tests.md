@@ -10,7 +10,7 @@ Two runs of CI failed on code that had passed the same script before. A model-ma
 | Suspect | Decision |
 | --- | --- |
 | A hang can last for ever | Each test and fixture has a timeout with a thread dump, and each JVM has one. |
-| Waits of 10 s in the transport's tests | 60 s. They wait for outcomes, and assert no time. |
+| Waits of 10 s in the transport's tests | 60 s. Those for a disconnect or a reload keep 10 s, which an independent review showed to be an assertion. |
 | Browser tests read a dialog before it exists | `findElement` waits for the element. |
 | Socket reads in `ReadOverloadTest` ignore the interrupt | The sockets have a timeout. |
 | A higher BFD multiplier for the tests that do not test BFD | Not taken: they now run alone. |

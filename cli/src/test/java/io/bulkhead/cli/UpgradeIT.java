@@ -171,7 +171,8 @@ final class UpgradeIT {
                         "restore",
                         servers.deployment.getProcess(replica).path(),
                         release.getBackupFile(group),
-                        "--other-deployment=" + !release.precedesReservableRates());
+                        "--other-deployment=" + !release.precedesReservableRates(),
+                        "--skip-number-check=" + !release.precedesReservableRates());
             }
         }
     }

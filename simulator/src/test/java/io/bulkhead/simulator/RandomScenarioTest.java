@@ -67,7 +67,7 @@ class RandomScenarioTest {
     }
 
     @Test
-    void deletedFlowLeavesNoShutEntry() {
+    void passesSeed88100433() {
         assertThat(RandomScenario.run(88_100_433, new RunOptions(Profile.FULL, ParentMode.MODEL, 2), null)
                         .failure())
                 .isNull();

@@ -175,10 +175,11 @@ final class CredentialsTest {
                 file,
                 StandardCopyOption.ATOMIC_MOVE);
 
-        await().until(() -> credentials
-                .getMaterial()
-                .revocations()
-                .isRevoked(credentials.getMaterial().certificate()));
+        await().atMost(TestNetwork.REACTION_TIMEOUT)
+                .until(() -> credentials
+                        .getMaterial()
+                        .revocations()
+                        .isRevoked(credentials.getMaterial().certificate()));
     }
 
     @Test
@@ -189,7 +190,8 @@ final class CredentialsTest {
                 network.connect(network.createTransport(credentials), "parent").awaitConnection();
 
         network.authority.issueCredentials(CHILD, List.of(), network.getDirectory(CHILD));
-        await().until(() -> !credentials.getMaterial().certificate().equals(previous.certificate()));
+        await().atMost(TestNetwork.REACTION_TIMEOUT)
+                .until(() -> !credentials.getMaterial().certificate().equals(previous.certificate()));
         connection.send(StringValue.of("report"));
 
         await().until(() -> network.server.messages.contains("report"));
@@ -224,7 +226,7 @@ final class CredentialsTest {
         network.authority.revokeCertificates(
                 issued -> issued.getSubjectX500Principal().equals(CHILD.toSubject()));
         network.authority.copyRevocations(network.getDirectory(PARENT));
-        await().until(network.server.openConnections::isEmpty);
+        await().atMost(TestNetwork.REACTION_TIMEOUT).until(network.server.openConnections::isEmpty);
     }
 
     private static void exchangeMessages(List<Connection<StringValue>> ends, List<String> sent, Duration duration)

@@ -194,7 +194,7 @@ final class MessageChannelTest {
 
         IntStream.range(0, 120).forEach(index -> connection.send(MEGABYTE));
 
-        await().until(() -> !client.openConnections.contains(connection));
+        await().atMost(TestNetwork.REACTION_TIMEOUT).until(() -> !client.openConnections.contains(connection));
     }
 
     @Test
@@ -209,7 +209,7 @@ final class MessageChannelTest {
         Semaphore resume = new Semaphore(0);
         transport.createServerBootstrap().config().group().execute(resume::acquireUninterruptibly);
         try {
-            await().until(network.server.openConnections::isEmpty);
+            await().atMost(TestNetwork.REACTION_TIMEOUT).until(network.server.openConnections::isEmpty);
         } finally {
             resume.release();
         }
@@ -225,6 +225,6 @@ final class MessageChannelTest {
         network.connect(transport, Identity.PARENT_GROUP);
         network.connect(transport, Identity.PARENT_GROUP);
 
-        await().until(() -> !network.server.openConnections.contains(oldest));
+        await().atMost(TestNetwork.REACTION_TIMEOUT).until(() -> !network.server.openConnections.contains(oldest));
     }
 }

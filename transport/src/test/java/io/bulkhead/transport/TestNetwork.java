@@ -14,6 +14,9 @@ final class TestNetwork implements AutoCloseable {
     static final Identity PARENT = new Identity(Role.CONTROLLER, Identity.PARENT_GROUP, "parent-1");
     static final Identity CHILD = new Identity(Role.CONTROLLER, "north", "north-1");
 
+    /** For a disconnect or a reload. It is below the heartbeat timeout of an idle connection. */
+    static final Duration REACTION_TIMEOUT = Duration.ofSeconds(10);
+
     static {
         // The tests wait for outcomes, not for times, and a busy machine exceeds the default of 10 s.
         Awaitility.setDefaultTimeout(Duration.ofMinutes(1));
