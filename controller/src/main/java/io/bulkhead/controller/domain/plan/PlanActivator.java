@@ -130,14 +130,14 @@ public final class PlanActivator {
                     neededPaths.forEach(path -> flows.programEntries(path.flow, path.flow.programmedPaths));
                 },
                 onDone);
-        admitted.forEach(hold -> hold.starts.forEach(this::stagePaths));
+        admitted.forEach(hold -> hold.starts.forEach(start -> stagePaths(start, hold.getBandwidthKbps())));
     }
 
     /** The paths take over the reservations of {@link HopActivation#admitEntries}, while the log and the switches work. */
-    private void stagePaths(PlanHold.Start entry) {
+    private void stagePaths(PlanHold.Start entry, long reservedKbps) {
         activated.addFlow(entry.flow(), entry.ingress(), index -> entry.legs().get(index).leg);
         for (int index = 0; index < entry.legs().size(); index++) {
-            interior.release(entry.legs().get(index).leg, entry.flow().getSpec().getBandwidthKbps());
+            interior.release(entry.legs().get(index).leg, reservedKbps);
         }
     }
 
