@@ -140,3 +140,4 @@ Figures name synthetic reference workloads, which are not in this repository. `w
 - [Every scenario with 0.4.0](full-size-scenarios.md)
 - [Checks that had been loosened](loosened-checks.md)
 - [Tests and checkers that changed after 0.4.0](replaced-tests.md)
+- [Tests that changed for 0.6.0](changed-tests.md)

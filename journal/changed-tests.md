@@ -1,0 +1,35 @@
+# Review of the tests that changed for 0.6.0
+
+A model that wrote none of these changes read the diff of all tests, checkers and the lab from bd10e6c4 to 2e6b5b78. The verdicts come from reading; it ran none of these tests.
+
+## Rejected
+
+| Test and change | Was the old one wrong? | Why the new one is weaker, and the remedy |
+| --- | --- | --- |
+| `TestNetwork`: the default wait of all transport tests rose from 10 s to 60 s | No: it had not failed. | 10 s lay between the heartbeat timeouts of an active connection (2 to 2.5 s) and an idle one (16 s). `MessageChannelTest.keepsAnIdlePeerAndDisconnectsAPausedOne` now passes if the active interval is never selected, and `CredentialsTest.rotationKeepsOpenSessions` if a reload, promised in 2 s, takes 50 s. Restore 10 s for the waits for a disconnect or a reload. |
+| `RandomScenarioTest.deletedFlowLeavesNoShutEntry`: no longer expected to fail | No. The bug is not fixed; the seed takes another course. | It passes without reaching the bug, under a name that claims the opposite. The known issues say so truly, but no test shows the bug. Pin a directed test in which a former source rewrites its entries, or another seed. |
+| Upgrade check: `frames_dropped` counts as `ok` | Plausibly: without the ingress filter, Linux counts delivered tagged frames as dropped. That cause was not confirmed in the failed run. | The exception covers every flow, port and release, also those without tagged frames, and can hide another health cause. Install the filter, or except only the flows at the streams' port. That run counts as not passed until it is repeated. |
+| Upgrade check: no traffic for the flow to the disconnected switch, with a cut | Yes: no new path can end at that switch. | The flow is left out from before the cut to the end. Nothing checks its packets before the cut or after the reconnection, or that it is refused as `domain_unavailable` between them. That run also counts as not passed. |
+
+## Accepted
+
+| Test and change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `PlanContainmentTest.flowWhoseEntryALiarRejectsIsReroutedWithinOneDeadline` replaces a pinned test | Yes: it required a plan's commit, and only the deadline is promised to a flow that crosses the liar. | Yes in that promise: 1.3 s, as before. The weakness is not fixed; it became a documented limit. |
+| `PlanContainmentTest`, `PlanWeaknessTest.invalidatedEntry…`: the liar's messages | The parent no longer reads the old fields. | Yes: the same assertions, and the lies still reject or invalidate all entries. |
+| Further pins removed in `FailedDetourTest`, `OutdatedRefusalTest`, `PlanImpairedLinkTest`, `PlanPriorityTest`, `PlanWeaknessTest`, `PlannedRefusalTest` and `RegionGrantOrderTest` | They marked bugs that are fixed. | Stricter; the same assertions and workloads. |
+| `RefusalRetryTest.flowsThatAPlanHasRefusedAreNegotiatedOnlyOnceCapacityIsFreed` | It asserted needless requests. | Stricter. |
+| `QuiescenceChecker.isPreemptibleBy`: the request of the present paths must consent too | Yes: it took a refused put for consent, against the manual. | Yes for all other flows. It trusts the record's `paths_revision`, so a stale one could hide a missed preemption. |
+| `NetworkChangeTest.backupWithRemovedElementsIsRestored`, with `Checker.permitRollback` | It relied on the loss of a restored request. | Yes: one flow and one revision, and a new assertion of the state. |
+| `RestoredParentTest.topGroupAndARegionRecoverTogether` | Yes: it required a deleted flow to forward again. | Yes: it requires the opposite, and keeps the other checks. |
+| `OrphanTest.orphanTakesItsStandbyAndOutlastsItsPathsOnlyWithARequest` | It required the loss of a request that a child still has. | Yes: the same final assertion, after an asserted orphan and its discard. |
+| `StoredRequestTest`, `StationTrafficTest.flowWaitsForTheOrphanThatOverlapsIt`: the record of the delete is filtered out | No, but the flow would now be withheld before the tested rule applies. | Yes: the same assertions, in a state that an earlier release leaves. |
+| `OrphanIT`: a pinned, a renamed and a deleted flow | No | Stricter. |
+| `UpgradeIT.keepsEveryFlowAndPacket`: distinct routings instead of records | Yes: it counted a second entry with the same path as a move. | Yes: any other active or standby path still fails, as does a lost packet. The restore of 0.5.0 is tested only with `--other-deployment`. |
+| `MatchFormatsTest.rowKeepsTheStored…` | Yes: it required an import to drop a prefix. | Stricter. |
+| `HeapLimitTest.namesOfEarlierChangesInABatchCountAgainstTheLimit`, `AdmissionIT`, `ScriptedGatewayTest`: new weights | They asserted the earlier formula. | Yes: an exact boundary from both sides, and a refused import. They check the formula, not the heap. |
+| `ReadOverloadTest`: a header of 32 KiB | The documented limit has changed. | Yes: just above the new limit. |
+| `SwitchSetupIT`: the control omits XDP too; another MTU drifts | XDP hides the control's fault. | Yes: the case of 9,000 bytes has its own test. |
+| `BrowserTestBase.findElement` waits; `EventStreamTest` polls; timeouts for all tests | A race, and waits without a bound | Yes: no time is promised for the first, and the others add bounds. |
+| `DiskStoreTest`, `ReplicaTest`: format versions | The versions rose. | Yes, with one more earlier format each. |
+| `ReplicaGroup`, `Cluster`, `ScriptedLiar`, `RandomConditions`, `Namespaces`, `PreviousRelease`, `LabDirectory`, the agreement's tests | They follow changed interfaces. | Yes: no assertion, seed or limit has changed. |
