@@ -7,12 +7,12 @@
 | With any drained, quarantined or crashed domain on another detour, a flow of priority 7 stayed down. | A trial started only for a refusal that named capacity, and a refusal prefers to name the domain. | `domain_unavailable` and `search_limit` start one too, unless an end's domain has no session. |
 | After a lowered priority, a new victim or a repaired link, the flow waited 47 to 50 s. | Futile trials had reached the longest delay, and the cut knew only the credits of its time. | A preemptible path that changes at an element that the trial found full, or any change of the topology, shortens the delay to 1 s. The trial stays in the account of 2%. |
 | On a link above `reservable_mbps`, each trial cut off one victim, with doubling delays. | The selector took any excess above the trial's bandwidth for other holds. | It leaves out only what the other trials reserve. If the candidates cannot free the rest, none yields. |
-| With regions, 4 victims from a crashed domain delayed a preemption by 28 s. | The top group tested the region's session. | A flow whose health is `unknown` does not yield. |
+| With regions, 4 victims from a crashed domain delayed a preemption by 28 s. | The top group tested the region's session. | A flow whose health names an unreachable source does not yield. The first fix took any `unknown`, and a second tester found that a flow to a crashed domain then never yielded. |
 | With over 16 full links in one leg, victims were cut off again and again. | A reply's overbookings were cut at 16. | The limit is 1,024, and a longer reply fails the trial before any withdrawal. |
 
 **Open.** A new diverse flow displaces another for its second path, although the manual says that a standby displaces nothing. Such a flow forwards nothing until it has both.
 On a link above its limit, one trial now frees the operator's excess as well as the urgent flow's bandwidth, as several did before.
 
-**Cost.** While preemptible flows exist, the two further reasons can show up to 1 s later. A flow whose path is only unverified is no victim.
+**Cost.** While preemptible flows exist, the two further reasons can show up to 1 s later.
 
-**Tests.** In `PreemptionTest`: `unavailableDomainOnAnotherDetourPreventsNoPreemption`, the three `refusedFlow…` tests with `putFlowWithLongDelay`, `oneTrialFrees…` and `flowsFromARegionsCrashedDomainDelayNoPreemption`.
+**Tests.** In `PreemptionTest`: `unavailableDomainOnAnotherDetourPreventsNoPreemption`, the three `refusedFlow…` tests with `putFlowWithLongDelay`, `oneTrialFrees…`, `flowToACrashedDomainYields` and `flowsFromARegionsCrashedDomainDelayNoPreemption`.

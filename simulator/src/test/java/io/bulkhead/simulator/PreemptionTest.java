@@ -288,6 +288,19 @@ class PreemptionTest {
     }
 
     @Test
+    void flowToACrashedDomainYields() {
+        start(false, "200/1000 a e", "200 e d");
+        FlowSpec victim = installFlow(createFlow("a", "d", 800, 0).setPreemptible(true));
+        fixture.cluster.getGroup("d").injectFault(Group.Fault.KILL, 60_000 * MS, true);
+        fixture.runForMs(10_000);
+
+        FlowSpec urgent = fixture.putFlow(createFlow("a", "e", 800, URGENT), 3_000);
+
+        assertInstalled(urgent);
+        assertThat(fixture.isForwarding(victim)).isFalse();
+    }
+
+    @Test
     void oneTrialFreesTwentyLinksOfOneLeg() {
         List<String> ids =
                 IntStream.rangeClosed(0, 20).mapToObj(index -> "d" + index).toList();

@@ -11,6 +11,7 @@ import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.FlowHealth;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The events by which a preemptible flow loses paths to a more urgent one. */
 public final class PreemptionEvents {
@@ -50,8 +51,14 @@ public final class PreemptionEvents {
                 && flow.getDirections().stream()
                         .allMatch(direction ->
                                 context.children.getSource(direction).getSession() != null)
-                // The source's domain may be unreachable behind a region that answers.
-                && (flow.getHealth() == null || flow.getHealth().getLevel() != FlowHealth.Level.UNKNOWN);
+                && !isIngressUnreachable(flow.getHealth());
+    }
+
+    /** The source's domain or switch may be unreachable behind a child that answers. */
+    private static boolean isIngressUnreachable(@Nullable FlowHealth health) {
+        return health != null
+                && (health.getCause() == FlowHealth.Cause.SOURCE_DOMAIN_UNREACHABLE
+                        || health.getCause() == FlowHealth.Cause.INGRESS_SWITCH_DISCONNECTED);
     }
 
     /** Withdraws {@code paths} in both directions of a flow that {@link #canYield}. It seeks no others until {@link #resumeFlow}. */
