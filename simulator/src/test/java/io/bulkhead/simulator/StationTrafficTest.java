@@ -271,13 +271,8 @@ class StationTrafficTest {
 
     /** No probe passes a classifier or a stream's entry, so only the switch's error shows that one is missing. */
     @ParameterizedTest
-    @CsvSource({
-        "station, 0, centre, NO_CAPACITY",
-        "station, 1, centre, NO_CAPACITY",
-        "centre, 2, centre, DOMAIN_UNAVAILABLE",
-        "neighbour, 2, neighbour, NO_CAPACITY"
-    })
-    void streamIsNotInstalledUntilItsEntriesFit(String fullEndpoint, int table, String receiver, RefusalReason reason) {
+    @CsvSource({"station, 0, centre", "station, 1, centre", "centre, 2, centre", "neighbour, 2, neighbour"})
+    void streamIsNotInstalledUntilItsEntriesFit(String fullEndpoint, int table, String receiver) {
         start(false);
         FlowSpec bystander = createFlow(STATION, receiver).setPort(102).build();
         putFlows(List.of(bystander));
@@ -291,7 +286,7 @@ class StationTrafficTest {
             runForMs(10);
             assertThat(cluster.getOperator().findState(stream.getId())).isNotEqualTo(FlowState.INSTALLED);
         }
-        assertThat(getRecord(stream).getRefusal().getReason()).isEqualTo(reason);
+        assertThat(getRecord(stream).getRefusal().getReason()).isEqualTo(RefusalReason.NO_CAPACITY);
         assertHealthy(List.of(bystander));
 
         tables.setMaxEntryCount(table, 10_000);

@@ -214,6 +214,27 @@ class SwitchCapacityTest {
         assertThat(fixture.deliversPacket(flow)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "e"})
+    void refusesStreamForItsFullLastSwitchUntilLimitIsRaised(String destinationDomain) {
+        FlowSpec unicast = createFlow(1, "a", destinationDomain);
+        FlowSpec stream = createFlow(2, "a", destinationDomain).toBuilder()
+                .setGroupIp(239 << 24)
+                .build();
+        fixture.installFlow(unicast);
+        setFreeCount(destinationDomain, 3, LABEL_TABLE, 0);
+
+        fixture.putFlow(stream, 15_000);
+        assertRefused(stream, destinationDomain);
+        FlowSpec laterUnicast = createFlow(3, "a", destinationDomain);
+        fixture.putFlow(laterUnicast, 1_000);
+        assertInstalled(laterUnicast);
+
+        setFreeCount(destinationDomain, 3, LABEL_TABLE, 100);
+        fixture.runForMs(12_000);
+        assertInstalled(stream);
+    }
+
     private void assertRefused(FlowSpec flow, String fullDomain) {
         assertThat(fixture.simulation.getOperator().findState(flow.getId())).isEqualTo(FlowState.REFUSED);
         assertThat(fixture.getRecord(flow).getRefusal().getReason()).isEqualTo(RefusalReason.NO_CAPACITY);

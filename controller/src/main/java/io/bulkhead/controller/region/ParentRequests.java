@@ -114,6 +114,9 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
                     .setWaitsForLateDomains(request.reserve.getWaitsForLateDomains())
                     .setAvoidsFaultyLinks(request.reserve.getAvoidsFaultyLinks())
                     .setExcludesImpairedLinks(request.reserve.getExcludesImpairedLinks());
+            if (request.reserve.hasStream()) {
+                reserve.setStream(request.reserve.getStream());
+            }
         }
 
         @Override

@@ -4,6 +4,7 @@ import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.domain.ingress.IngressFlow;
 import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.controller.domain.state.LegTable;
+import io.bulkhead.controller.domain.state.StreamTable;
 import io.bulkhead.controller.domain.state.SwitchResources;
 import io.bulkhead.controller.domain.state.SwitchResources.Kind;
 import io.bulkhead.controller.domain.state.SwitchResources.Resource;
@@ -56,6 +57,7 @@ public final class SwitchAdmission {
     private final Environment environment;
     private final Interior interior;
     private final LegTable legs;
+    private final StreamTable streams;
     private final SwitchResources resources;
     private final Long2IntOpenHashMap hopCountsByLeg = new Long2IntOpenHashMap();
     private final Long2ObjectMap<HopSharing> sharingByLeg = new Long2ObjectOpenHashMap<>();
@@ -68,7 +70,9 @@ public final class SwitchAdmission {
 
     private long resolutionCount;
 
-    public SwitchAdmission(Environment environment, Interior interior, LegTable legs, SwitchResources resources) {
+    public SwitchAdmission(
+            Environment environment, Interior interior, LegTable legs, StreamTable streams, SwitchResources resources) {
+        this.streams = streams;
         this.environment = environment;
         this.interior = interior;
         this.legs = legs;
@@ -285,8 +289,21 @@ public final class SwitchAdmission {
                 boolean fitsAlone = claimSegment(leg.getEndSwitch(), new ArrayList<>());
                 return FullSwitches.excludeTerminals(interior.graph, request, end, !isReverse, true, fitsAlone);
             }
+            if (needsStreamEntry(reserve, leg, start, end)
+                    && !claimSegment(leg.getEndSwitch(), new ArrayList<>(claimed))) {
+                return FullSwitches.excludeTerminals(interior.graph, request, end, true, false, false);
+            }
         }
         return null;
+    }
+
+    /** A flow's paths share that entry, so it is not added to what they have claimed. */
+    private boolean needsStreamEntry(ReserveRow reserve, Leg leg, int start, int end) {
+        return reserve.template().hasStream()
+                && Terminal.isEndpoint(end)
+                && (leg.getLinkCount() > 0 || !Terminal.isEndpoint(start))
+                && !streams.hasEntry(new StreamTable.Delivery(
+                        Terminal.getNumber(end), reserve.template().getStream()));
     }
 
     private boolean holdIngress(long flowKey, @Nullable IngressFlow flow, int switchNumber, int pathCount) {

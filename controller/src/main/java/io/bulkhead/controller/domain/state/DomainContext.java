@@ -50,7 +50,7 @@ public final class DomainContext {
         neighbours = new Neighbours(interior, dataPlane, environment);
         legs = new LegTable(interior, pipeline, dataPlane, environment, this::sumExcessLatencyUs);
         switchResources = new SwitchResources(environment);
-        admission = new SwitchAdmission(environment, interior, legs, switchResources);
+        admission = new SwitchAdmission(environment, interior, legs, streams, switchResources);
         holds = new HoldTable(interior, legs, pipeline, admission);
         routes = new RouteTable(neighbours, reports);
         forwardingVerifier = new ForwardingVerifier(this);

@@ -95,6 +95,11 @@ public final class StreamTable {
         return deliveries.get(getKey(switchNumber, stream));
     }
 
+    /** Returns whether a further user of {@code delivery} needs no new entry. */
+    public boolean hasEntry(Delivery delivery) {
+        return rules.containsKey(delivery) && !isRejected(delivery);
+    }
+
     /** Returns whether the endpoint's switch lacks the entry. No probe would show that. */
     public boolean isRejected(@Nullable Delivery delivery) {
         StreamRule rule = delivery == null ? null : rules.get(delivery);
