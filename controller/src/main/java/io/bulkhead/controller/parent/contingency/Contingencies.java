@@ -147,13 +147,6 @@ public final class Contingencies {
         streamAllPlans().forEach(plan -> plan.demands.onSessionEnded(child.number));
     }
 
-    /** A session's end has restarted the entries with new paths in {@code child}. Its latencies and SRLGs decide survivors too. */
-    public void onInventoryChanged(Child child) {
-        for (Plan plan : plans.getPlans()) {
-            plan.demands.restartEntries(entry -> entry.hasSurvivorIn(child.number), child.number);
-        }
-    }
-
     public void advanceActivation(long nowNs) {
         trigger.advance(nowNs);
         if (!isActivating()) {

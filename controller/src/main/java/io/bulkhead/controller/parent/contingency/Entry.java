@@ -43,6 +43,9 @@ final class Entry implements RankedHolds.Hold {
         final List<Path> oldPaths;
         final List<Path> brokenPaths;
 
+        /** What a new standby avoids. An inspection can correct them. */
+        final List<Integer> survivorSrlgs;
+
         /** With their versions and route labels, unless the plan is a what-if. */
         List<PathRecord> newPaths = List.of();
 
@@ -53,6 +56,12 @@ final class Entry implements RankedHolds.Hold {
             brokenPaths = oldPaths.stream()
                     .filter(path -> Path.findVersion(brokenForwardPaths, path.version) != null)
                     .toList();
+            survivorSrlgs = listSurvivorSrlgs();
+        }
+
+        List<Integer> listSurvivorSrlgs() {
+            Path survivor = oldPaths.size() == brokenPaths.size() ? null : findSurvivor();
+            return survivor == null ? List.of() : survivor.getRecord().getSharedSrlgsList();
         }
 
         @Nullable
@@ -156,14 +165,8 @@ final class Entry implements RankedHolds.Hold {
                 && (isPlannable ? flow.findAwaitedDirection() == null : !isPlannable(flow))
                 && sides.stream()
                         .allMatch(side -> side.direction.getEpoch() == side.epoch
-                                && side.direction.getPaths().equals(side.oldPaths));
-    }
-
-    boolean hasSurvivorIn(int domain) {
-        Path survivor = sides.get(0).findSurvivor();
-        return survivor != null
-                && (flow.hasEndpointIn(domain)
-                        || (survivor.route != null && survivor.route.findDomainIndex(domain) >= 0));
+                                && side.direction.getPaths().equals(side.oldPaths)
+                                && side.listSurvivorSrlgs().equals(side.survivorSrlgs));
     }
 
     /** Returns whether a negotiation in progress has holds for it. */
