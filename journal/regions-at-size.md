@@ -24,7 +24,7 @@ The p99 includes the flows with an endpoint in a liar, which wait for its releas
 `steady`, and `parent-down` and `region-forge` of `regions-large`, were not run. d8cac4d6 has the first four changes below, the second in its wider version, and the other runs of the table have none.
 
 With every change, on a6f564b8 and a quiet host (4 s of waiting), both large scenarios pass the checker: `cut-compromised` in 7.7 s, with 604 late refusals after 10 s, and `region-censor` in 14.1 s. That is one run each.
-The lab's judge fails both for their times and late refusals. In `region-censor` it also found one `state_contradicts_request`. The run's evidence was not kept, so the flow and the cause are unknown.
+The lab's judge fails both for their times and late refusals. In `region-censor` it also found one `state_contradicts_request`. The run's evidence was not kept, so the flow is unknown. [One cause](bugs/bug-deleted-flow-refused.md) that fits is fixed.
 
 - **`region-blackhole`.** The 10 flows were not listed. Their number matches the deletes whose source is the quarantined region, which [confirms no removal](bugs/bug-early-deleted.md), so they stay `pending`
   until its release. The checker requires every delete to end, and `TrueStatus` forbids `deleted` on a proven liar's word. The product keeps the invariant.

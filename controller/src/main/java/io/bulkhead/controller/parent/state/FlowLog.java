@@ -125,6 +125,10 @@ public final class FlowLog {
 
     /** Publishes the flow if its state or its refusal changes. A new detail alone adds no history entry. */
     public void publishState(Flow flow, FlowState state, @Nullable Refusal refusal) {
+        // An update can time out in the step of its flow's delete, before the reconciliation has ended it.
+        if (state == FlowState.REFUSED && flow.isDeleteRequested) {
+            return;
+        }
         Refusal previous = flow.refusal;
         if (state != flow.state
                 || (refusal != null && previous != null && refusal.getReason() != previous.getReason())) {
