@@ -1,13 +1,14 @@
 # Review of the tests that changed for 0.6.0
 
-A model that wrote none of these changes read the diff of all tests, checkers and the lab from bd10e6c4 to 2e6b5b78. The verdicts come from reading; it ran none of these tests.
+A model that wrote none of these changes read the diff of all tests, checkers and the lab from bd10e6c4 to 96aa2cc6. The verdicts come from reading; it ran none of these tests.
 
 ## Rejected
 
 | Test and change | Was the old one wrong? | Why the new one is weaker, and the remedy |
 | --- | --- | --- |
-| `TestNetwork`: the default wait of all transport tests rose from 10 s to 60 s | No: it had not failed. | 10 s lay between the heartbeat timeouts of an active connection (2 to 2.5 s) and an idle one (16 s). `MessageChannelTest.keepsAnIdlePeerAndDisconnectsAPausedOne` now passes if the active interval is never selected, and `CredentialsTest.rotationKeepsOpenSessions` if a reload, promised in 2 s, takes 50 s. Restore 10 s for the waits for a disconnect or a reload. |
-| `RandomScenarioTest.deletedFlowLeavesNoShutEntry`: no longer expected to fail | No. The bug is not fixed; the seed takes another course. | It passes without reaching the bug, under a name that claims the opposite. The known issues say so truly, but no test shows the bug. Pin a directed test in which a former source rewrites its entries, or another seed. |
+| `TestNetwork`: the default wait of all transport tests rose from 10 s to 60 s | No: it had not failed. | 10 s lay between the heartbeat timeouts of an active connection (2 to 2.5 s) and an idle one (16 s). `MessageChannelTest.keepsAnIdlePeerAndDisconnectsAPausedOne` now passes if the active interval is never selected, and `CredentialsTest.rotationKeepsOpenSessions` if a reload, promised in 2 s, takes 50 s. **Resolved** in c7eb4b97: the six waits for a disconnect or a reload have 10 s again. |
+| `RandomScenarioTest.deletedFlowLeavesNoShutEntry`: no longer expected to fail | No. The bug is not fixed; the seed takes another course. | It passes without reaching the bug, under a name that claims the opposite. The known issues say so truly, but no test shows the bug. Pin a directed test in which a former source rewrites its entries, or another seed. It has since been renamed `passesSeed88100433`; the bug **still has no test**. |
+| `DetectionTest`: the case of steady loss began to fail. Its limit of 2 s moved to a test with 60 start times that is expected to fail, and a new test allows 3 s. | No: it found a real breach of the 2 s, which had passed by chance. | The pin and the known issue record the bug truly, but the suite now enforces only 3 s. It is an open failure, and no replacement of equal strictness. Fix the detection, and remove the pin and the 3 s test. |
 | Upgrade check: `frames_dropped` counts as `ok` | Plausibly: without the ingress filter, Linux counts delivered tagged frames as dropped. That cause was not confirmed in the failed run. | The exception covers every flow, port and release, also those without tagged frames, and can hide another health cause. Install the filter, or except only the flows at the streams' port. That run counts as not passed until it is repeated. |
 | Upgrade check: no traffic for the flow to the disconnected switch, with a cut | Yes: no new path can end at that switch. | The flow is left out from before the cut to the end. Nothing checks its packets before the cut or after the reconnection, or that it is refused as `domain_unavailable` between them. That run also counts as not passed. |
 
@@ -33,3 +34,7 @@ A model that wrote none of these changes read the diff of all tests, checkers an
 | `BrowserTestBase.findElement` waits; `EventStreamTest` polls; timeouts for all tests | A race, and waits without a bound | Yes: no time is promised for the first, and the others add bounds. |
 | `DiskStoreTest`, `ReplicaTest`: format versions | The versions rose. | Yes, with one more earlier format each. |
 | `ReplicaGroup`, `Cluster`, `ScriptedLiar`, `RandomConditions`, `Namespaces`, `PreviousRelease`, `LabDirectory`, the agreement's tests | They follow changed interfaces. | Yes: no assertion, seed or limit has changed. |
+| `UpgradeIT`: the restore of 0.5.0 adds `--skip-number-check` | The command now requires it, as the manual says. | Yes: the same assertions. |
+| `DeliveryRulesTest` moved to the simulator, beside `DeliveryRefusalTest` | The check moved to the parent. | Yes: the same boundary of 89 and 90 kbit/s, and new sequence numbers in place of a new copy. |
+| `UntracedPathTest.restoredMemberAvoidsTheLaterPathOfAnother`, `RestoredRequestsTest.renamedFlowKeepsForwarding`: the record of the delete is filtered out. `OrphanIT` expects the renamed flow withheld. | They relied on the return of a deleted flow. | Yes: the same assertions, and `deletedFlowStaysWithheldBesideAnOrphanWithItsMatch` covers the case with the record. |
+| `StationTrafficTest.streamIsNotInstalledUntilItsEntriesFit`: a full last switch gives `NO_CAPACITY` | Yes: it required a false reason. | Yes: the same cases and other assertions. |

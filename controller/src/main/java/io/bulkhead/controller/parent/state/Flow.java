@@ -43,7 +43,8 @@ public final class Flow {
     boolean isInvalid;
 
     /** Why a stored request loses some packets within its rate. No put that is accepted has one. */
-    public @Nullable Refusal deliveryRefusal;
+    @Nullable
+    Refusal deliveryRefusal;
 
     @Nullable
     Flow reverse;

@@ -88,6 +88,14 @@ public final class FlowLog {
         markDirty(flow);
     }
 
+    /** Publishes the flow if {@code refusal} is not the one that it has. */
+    public void publishDeliveryRefusal(Flow flow, @Nullable Refusal refusal) {
+        if (!Objects.equals(refusal, flow.deliveryRefusal)) {
+            flow.deliveryRefusal = refusal;
+            publishFlow(flow);
+        }
+    }
+
     /**
      * As {@link #publishFlow}, but later. No flow waits for the record of a finished repair, and a new leader would learn
      * of the repair from the ingress, so its cost can wait until the other flows of the failure have their paths.

@@ -7,14 +7,12 @@ import io.bulkhead.model.DeliveryRules;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.Receivers;
-import io.bulkhead.model.Refusal;
 import io.bulkhead.model.match.EndpointRules;
 import io.bulkhead.model.match.MatchConflicts;
 import io.bulkhead.model.match.MatchRules;
 import io.bulkhead.model.match.Selector;
 import io.bulkhead.model.network.Network;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,16 +41,8 @@ final class RequestValidator {
             context.schedule.scheduleFlow(flow);
         }
         if (isActive(flow) && flow.getInherited() == null) {
-            checkDelivery(flow);
-        }
-    }
-
-    private void checkDelivery(Flow flow) {
-        InvalidFieldException error = DeliveryRules.findError(flow.getSpec(), hostMtu);
-        Refusal refusal = error == null ? null : FlowRecords.createInvalidRefusal(error);
-        if (!Objects.equals(refusal, flow.deliveryRefusal)) {
-            flow.deliveryRefusal = refusal;
-            context.log.publishFlow(flow);
+            InvalidFieldException error = DeliveryRules.findError(flow.getSpec(), hostMtu);
+            context.log.publishDeliveryRefusal(flow, error == null ? null : FlowRecords.createInvalidRefusal(error));
         }
     }
 
