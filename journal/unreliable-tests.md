@@ -16,3 +16,8 @@ Two runs of CI failed on code that had passed the same script before. A model-ma
 | A higher BFD multiplier for the tests that do not test BFD | Not taken: they now run alone. |
 | `LabIT` waits for a settled state before its last listing | Not taken: a flow that is pending at the end is a fault of the system. |
 | Longer waits in the Raft tests; `SoftwareNetworkIT` waits for packets instead of 400 ms | Not taken: neither failed under load or pauses, and both are fault tests' timing. |
+
+## On a saturated machine
+
+At a load average of 270 on 32 cores, two tests of `LabIT` failed with `request_sent_late`: the lab's own client was 2 to 3 s late. One of them also ended with 2 pending flows and 2 false refusals,
+since its cut took 15 s to be reported. Both passed unchanged in the next whole run, on a quieter machine. They need the cores that `.ci/run` assumes.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.ClientConfig;
 import io.bulkhead.client.Flow;
@@ -74,6 +75,9 @@ final class UpgradeIT {
 
                 servers.start(servers.listServers());
                 servers.waitUntilReady(servers.listServers());
+                if (restoresBackups && !release.precedesReservableRates()) {
+                    resumeAdminToken(servers);
+                }
                 if (release.isOldest()) {
                     assertTransitNeedsContracts(client, installedFlows.get(0));
                     assertThat(runCommand("upgrade", "--directory", directory))
@@ -177,6 +181,23 @@ final class UpgradeIT {
         }
     }
 
+    /** The archive has only a copy of the gateways' revocations, so the restore has suspended the token of config.json. */
+    private static void resumeAdminToken(TestDeployment servers) throws IOException {
+        List<String> gateways =
+                servers.listServers().stream().filter(ProcessNames::isGateway).toList();
+        List<Object> command = new ArrayList<>(List.of("token", "add"));
+        gateways.forEach(name -> command.add(servers.deployment.getProcess(name).path()));
+        String secret = Iterables.getLast(runCommand(command.toArray()).lines().toList());
+        servers.stop(gateways);
+        servers.start(gateways);
+        servers.waitUntilReady(gateways);
+        ClientConfig config = ClientConfig.readFile(servers.deployment.getClientFile());
+        try (BulkheadClient client =
+                new BulkheadClient(new ClientConfig(config.urls(), secret, config.caFile()), TIMEOUT)) {
+            client.sendJson("DELETE", "/v1/tokens/admin/suspension", null);
+        }
+    }
+
     private static void installCopy(BulkheadClient client, FlowSpec original, int port) throws IOException {
         FlowSpec copy = original.toBuilder().setId("copy-" + port).setPort(port).build();
         client.putFlow(copy);
@@ -204,7 +225,9 @@ final class UpgradeIT {
         assertThat(expected.findValues("sequence"))
                 .isNotEmpty()
                 .allMatch(sequence -> sequences.contains(sequence.asLong()));
-        assertThat(client.getJson("/v1/tokens", Map.of()).findValuesAsText("state"))
+        assertThat(client.getJson("/v1/tokens", Map.of()).findParents("state"))
+                .filteredOn(token -> !token.get("name").asText().startsWith("admin-"))
+                .map(token -> token.get("state").asText())
                 .as("the states of admin, kept and leaked")
                 .containsExactly("active", isRestored ? "suspended" : "active", "revoked");
     }
