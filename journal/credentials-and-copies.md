@@ -21,7 +21,7 @@ each gateway repeats the revocations that the log lacks, and then shows its ID. 
 An older copy of the file had the same ID, and revived the token. A second file now has the first one's status change time, which no copy preserves, and a mismatch gives the file a new ID. An ID for each
 start of a gateway was rejected: the documented restore may restart every process, and would end without a token.
 
-**Limits.** A configured token works again if every gateway that knew of its revocation returns to a file system snapshot. Every disk then equals one without the revocation, for which the restore must keep the token. A backup of an earlier release lists no
+**Limits of 0.5.0,** which [a hash in shared memory](bugs/bug-snapshot-revives-token.md) has narrowed since. A configured token works again if every gateway that knew of its revocation returns to a file system snapshot. Every disk then equals one without the revocation, for which the restore must keep the token. A backup of an earlier release lists no
 gateways, so only a surviving file revokes such a token. With old or empty disks and no restore, the files are the only copy.
 
 ## Naming the subject

@@ -17,12 +17,15 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,19 +58,12 @@ final class RestoredTokensIT {
             servers.start(SECOND_GATEWAY);
             awaitAnswer(0, admin, "active");
             awaitAnswer(1, admin, "active");
-            String successor = send(0, admin, "POST", "/v1/tokens", Map.of("name", "successor", "role", "admin"))
-                    .path("secret")
-                    .asText();
+            String successor = createSuccessor(admin);
             assertThat(send(0, admin, "GET", "/v1/caller", null)
                             .path("expires_at_ms")
                             .asLong())
                     .isGreaterThan(System.currentTimeMillis());
-            backup = root.resolve("backup");
-            List<String> leaders = new ArrayList<>();
-            for (String name : PARENTS) {
-                leaders.add(servers.readStatus(name).leader() ? 0 : leaders.size(), name);
-            }
-            runCommand("backup", deployment.getProcess(leaders.get(0)).path(), backup);
+            backUpParent(root);
 
             // Both gateways keep their files, and so prove that the configured token was not revoked.
             restoreParent();
@@ -111,6 +107,58 @@ final class RestoredTokensIT {
             awaitAnswer(1, admin, "401");
             awaitAnswer(1, successor, "401");
         }
+    }
+
+    /** A directory that is renamed keeps its files' status change times, as a file system snapshot does. */
+    @Test
+    void suspendsConfiguredTokenIfTheGatewayReturnsToASnapshot(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root)
+            throws IOException {
+        try (PortAllocator ports = new PortAllocator();
+                TestDeployment started = new TestDeployment(root)) {
+            servers = started;
+            runCommand("init", EXAMPLE, "--directory", servers.deployment.root(), "--first-port", ports.allocatePort());
+            config = ClientConfig.readFile(servers.deployment.getClientFile());
+            String admin = config.token();
+            servers.start(PARENTS);
+            servers.start(FIRST_GATEWAY);
+            awaitAnswer(0, admin, "active");
+            String successor = createSuccessor(admin);
+            backUpParent(root);
+
+            servers.stop(FIRST_GATEWAY);
+            Path directory = servers.deployment.getProcess("gateway-1").path();
+            Path snapshot = Files.move(directory, root.resolve("snapshot"));
+            try (Stream<Path> files = Files.walk(snapshot)) {
+                for (Path file : files.toList()) {
+                    Files.copy(file, directory.resolve(snapshot.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+                }
+            }
+            servers.start(FIRST_GATEWAY);
+            awaitAnswer(0, successor, "active");
+            send(0, successor, "DELETE", "/v1/tokens/admin", null);
+
+            servers.stop(FIRST_GATEWAY);
+            Directories.deleteTree(directory);
+            Files.move(snapshot, directory);
+            restoreParent();
+            servers.start(FIRST_GATEWAY);
+            awaitAnswer(0, admin, "401");
+        }
+    }
+
+    private String createSuccessor(String admin) throws IOException {
+        return send(0, admin, "POST", "/v1/tokens", Map.of("name", "successor", "role", "admin"))
+                .path("secret")
+                .asText();
+    }
+
+    private void backUpParent(Path root) throws IOException {
+        backup = root.resolve("backup");
+        List<String> leaders = new ArrayList<>();
+        for (String name : PARENTS) {
+            leaders.add(servers.readStatus(name).leader() ? 0 : leaders.size(), name);
+        }
+        runCommand("backup", servers.deployment.getProcess(leaders.get(0)).path(), backup);
     }
 
     private void restoreParent() throws IOException {

@@ -11,13 +11,13 @@ import io.bulkhead.protocol.TokenRecord;
 import io.bulkhead.protocol.TokenSet;
 import io.bulkhead.transport.PrivateFiles;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The gateway's own durable copy of the revocations. A parent that is restored from a backup has lost the later ones, so
  * the gateway keeps refusing those tokens, and revokes them again. The file's ID shows the parent whether it is
- * still the one that the gateway had at the backup. A copy of the file may be old, so it gets another ID.
+ * still the one that the gateway had at the backup. A file that may be an earlier version gets another ID.
  */
 public final class RevokedTokens {
     private static final Logger LOG = LoggerFactory.getLogger(RevokedTokens.class);
@@ -36,10 +36,7 @@ public final class RevokedTokens {
     private record Registration(long term, long fileId) {}
 
     private final Path file;
-
-    /** Has the status change time of {@link #file}, which no copy preserves. */
-    private final Path changeTimeFile;
-
+    private final FileFingerprint fingerprint;
     private final String gatewayName;
     private final ParentLink parent;
     private final Map<ByteString, TokenRecord> tokensByHash = new LinkedHashMap<>();
@@ -47,28 +44,41 @@ public final class RevokedTokens {
     private @Nullable Registration sentRegistration;
     private long fileId;
     private int savedCount;
+    private boolean hasReplacedId;
 
     public RevokedTokens(Path file, String gatewayName, ParentLink parent) throws IOException {
         this.file = file;
-        changeTimeFile = file.resolveSibling("revoked-tokens.ctime");
+        fingerprint = new FileFingerprint(file, file.resolveSibling("revoked-tokens.ctime"));
         this.gatewayName = gatewayName;
         this.parent = parent;
-        if (Files.exists(file)) {
-            try {
-                TokenSet saved = TokenSet.parseFrom(Files.readAllBytes(file));
-                addRevokedTokens(saved);
-                if (Files.exists(changeTimeFile)
-                        && Arrays.equals(Files.readAllBytes(changeTimeFile), readChangeTime())) {
-                    fileId = saved.getFileId();
-                }
-            } catch (InvalidProtocolBufferException e) {
-                throw new IOException(file + " is corrupt; copy it from another gateway, or delete it", e);
-            }
-        }
+        TokenSet saved = readTokens(file);
+        addRevokedTokens(saved);
         savedCount = tokensByHash.size();
-        if (fileId == 0) {
+        if (saved.getFileId() != 0 && fingerprint.matchesFile(saved.getRequiresHash())) {
+            fileId = saved.getFileId();
+        }
+        hasReplacedId =
+                saved.getHasReplacedId() || (fileId == 0 && (saved.getFileId() != 0 || fingerprint.hasSavedHash()));
+        if (fileId == 0 || !saved.getRequiresHash()) {
             saveTokens();
         }
+    }
+
+    private static TokenSet readTokens(Path file) throws IOException {
+        try {
+            return Files.exists(file) ? TokenSet.parseFrom(Files.readAllBytes(file)) : TokenSet.getDefaultInstance();
+        } catch (InvalidProtocolBufferException e) {
+            throw new IOException(file + " is corrupt; copy it from another gateway, or delete it", e);
+        }
+    }
+
+    /** Adds this gateway if the backup does not list it, and its registration will suspend the configured tokens. */
+    List<String> listAwaitedGateways(GatewayRegistry registry) {
+        List<String> awaited = new ArrayList<>(registry.getAwaitedGatewaysList());
+        if (hasReplacedId && !registry.containsFileIds(gatewayName)) {
+            awaited.add(gatewayName);
+        }
+        return awaited;
     }
 
     /** Saves the revocations that only the parent has, and sends the parent those that it lacks. */
@@ -115,7 +125,8 @@ public final class RevokedTokens {
             parent.sendRequest(GatewayMessage.newBuilder()
                             .setRegisterGateway(RegisterGateway.newBuilder()
                                     .setName(gatewayName)
-                                    .setFileId(fileId)))
+                                    .setFileId(fileId)
+                                    .setHasReplacedId(hasReplacedId)))
                     .onFailure(unused -> sentRegistration = null);
         }
     }
@@ -129,14 +140,17 @@ public final class RevokedTokens {
                     TokenSet.newBuilder()
                             .addAllTokens(tokensByHash.values())
                             .setFileId(id)
+                            .setRequiresHash(true)
+                            .setHasReplacedId(hasReplacedId)
                             .build()
                             .toByteArray());
-            PrivateFiles.write(changeTimeFile, readChangeTime());
+            fingerprint.save();
             savedCount = tokensByHash.size();
             fileId = id;
         } catch (IOException e) {
             // Without its ID, the outdated file vouches for no token.
             fileId = 0;
+            hasReplacedId = true;
             boolean isDeleted = file.toFile().delete();
             LOG.error(
                     "Cannot write {} (deleted: {}); old disks of the parent may revive revoked tokens",
@@ -144,10 +158,6 @@ public final class RevokedTokens {
                     isDeleted,
                     e);
         }
-    }
-
-    private byte[] readChangeTime() throws IOException {
-        return Files.getAttribute(file, "unix:ctime").toString().getBytes(StandardCharsets.UTF_8);
     }
 
     /** All gateways use the same idempotency key, so the audit log gets one record. */

@@ -97,7 +97,8 @@ public final class Tokens {
     /** Returns the gateways whose registration would end the suspension of {@code token}. */
     List<String> listAwaitedGateways(TokenRecord token) {
         return awaitingNames.contains(token.getName())
-                ? Objects.requireNonNull(indexedSet).getRegistry().getAwaitedGatewaysList()
+                ? revokedTokens.listAwaitedGateways(
+                        Objects.requireNonNull(indexedSet).getRegistry())
                 : List.of();
     }
 
@@ -129,7 +130,7 @@ public final class Tokens {
     private void indexConfiguredToken(TokenRecord token, GatewayRegistry registry) {
         boolean isSuspended = token.getCreatedAtMs() < registry.getSuspendedBeforeMs();
         boolean isAwaiting = !isSuspended
-                && registry.getAwaitedGatewaysCount() > 0
+                && !revokedTokens.listAwaitedGateways(registry).isEmpty()
                 && token.getCreatedAtMs() < registry.getRestoredAtMs();
         if (isAwaiting) {
             awaitingNames.add(token.getName());

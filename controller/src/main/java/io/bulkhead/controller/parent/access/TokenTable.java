@@ -80,7 +80,10 @@ final class TokenTable {
         List<String> awaited = new ArrayList<>(registry.getAwaitedGatewaysList());
         boolean hasSameFile =
                 gateway.getFileId() != 0 && gateway.getFileId() == registry.getFileIdsOrDefault(gateway.getName(), 0);
-        if (awaited.remove(gateway.getName()) && !hasSameFile) {
+        boolean mayHaveLostRevocation = registry.containsFileIds(gateway.getName())
+                ? awaited.remove(gateway.getName()) && !hasSameFile
+                : gateway.getHasReplacedId();
+        if (mayHaveLostRevocation) {
             next.setSuspendedBeforeMs(registry.getRestoredAtMs());
             awaited.clear();
         }
