@@ -31,10 +31,16 @@ public final class DrainSet {
     public void applyChange(SetDrain change) {
         Element element = change.getDrain().getElement();
         if (change.getDrained()) {
-            drains.putIfAbsent(element, change.getDrain());
+            drains.put(element, resolveDrain(change.getDrain()));
         } else {
             drains.remove(element);
         }
+    }
+
+    /** Returns the drain that the element has after {@code requested}. Only another, non-empty reason replaces a stored one. */
+    public Drain resolveDrain(Drain requested) {
+        Drain stored = drains.getOrDefault(requested.getElement(), requested);
+        return requested.getReason().isEmpty() || requested.getReason().equals(stored.getReason()) ? stored : requested;
     }
 
     public @Nullable Drain findDrain(Element element) {

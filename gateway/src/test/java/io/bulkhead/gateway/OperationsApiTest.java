@@ -2,6 +2,7 @@ package io.bulkhead.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OperationsApiTest extends GatewayTestBase {
@@ -20,6 +21,15 @@ class OperationsApiTest extends GatewayTestBase {
         assertThat(cluster.send("DELETE", path, "").getStatus()).isEqualTo(204);
         assertProblem(cluster.send("GET", path, ""), 404, "id", "west-core");
         assertThat(listValues("/v1/audit", "entries", "action")).containsExactly("link.undrain", "link.drain");
+    }
+
+    @Test
+    void secondDrainReplacesTheReasonUnlessItHasNone() throws Exception {
+        for (String body : List.of("{\"reason\": \"ticket-7\"}", "{\"reason\": \"ticket-8\"}", "{}")) {
+            cluster.send("PUT", "/v1/drains/link/west-core", body);
+        }
+
+        assertThat(listValues("/v1/drains", "drains", "reason")).containsExactly("ticket-8");
     }
 
     @Test

@@ -95,16 +95,17 @@ public final class InteriorDrains {
     /** Checks the change, and adds the form in which the parent logs it. */
     public void encryptDrain(SetDrain change, InteriorReply.Builder reply) {
         Element element = change.getDrain().getElement();
-        Drain stored = drains.findDrain(element);
         // An element that has left the inventory can still be undrained.
-        if (stored == null && !new InteriorSelection(context.interior).addElement(element)) {
+        if (drains.findDrain(element) == null && !new InteriorSelection(context.interior).addElement(element)) {
             reply.setCode(InteriorReply.Code.NOT_FOUND);
         } else if (drains.exceedsLimit(change)) {
             reply.setCode(InteriorReply.Code.TOO_MANY_DRAINS);
         } else {
             reply.setEncryptedDrain(cipher.encryptDrain(
-                    stored != null && change.getDrained()
-                            ? change.toBuilder().setDrain(stored).build()
+                    change.getDrained()
+                            ? change.toBuilder()
+                                    .setDrain(drains.resolveDrain(change.getDrain()))
+                                    .build()
                             : change));
         }
     }
