@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A new leader clears no alarm that only an absent child could repeat. */
+/** An absent child raises an alarm, and a new leader clears none that only that child could repeat. */
 class AbsentChildAlarmTest {
     private static final int CAPACITY_KBPS = 1_000_000;
     private static final long SECOND_NS = 1_000_000_000L;
@@ -63,6 +64,34 @@ class AbsentChildAlarmTest {
         simulation.fabric().setLinkCut(link, false, 0);
         simulation.scheduler().runFor(10 * SECOND_NS);
         assertThat(listClearedFlags(client, kind)).containsExactly(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyADomainThatStaysAwayIsUnreachable(boolean hasRegions) {
+        NetworkBuilder builder = new NetworkBuilder();
+        builder.addLink(
+                builder.addDomain("a", 1).get(0), builder.addDomain("b", 1).get(0), 100, CAPACITY_KBPS, List.of());
+        Simulation simulation = Simulation.start(
+                new Scheduler(1, null),
+                builder.build(),
+                hasRegions ? Map.of("a", "r1") : Map.of(),
+                DomainWrapper.NONE,
+                ParentMode.MODEL);
+        OperationsClient client = new OperationsClient(simulation);
+        simulation.scheduler().runFor(5 * SECOND_NS);
+        List<Boolean> initialFlags = listClearedFlags(client, "domain_unreachable");
+
+        // The phases cover the interval of the alarms' updates.
+        for (int index = 0; index < 10; index++) {
+            simulation.cluster().getGroup("a").injectFault(Group.Fault.KILL, 0, false);
+            simulation.scheduler().runFor(3_100_000_000L);
+        }
+        assertThat(listClearedFlags(client, "domain_unreachable")).isEqualTo(initialFlags);
+
+        simulation.cluster().getGroup("a").injectFault(Group.Fault.KILL, 60 * SECOND_NS, true);
+        simulation.scheduler().runFor(3 * SECOND_NS);
+        assertThat(listClearedFlags(client, "domain_unreachable")).containsOnlyOnce(false);
     }
 
     private static List<Boolean> listClearedFlags(OperationsClient client, String kind) {

@@ -281,7 +281,7 @@ public final class OverviewBuilder {
 
     private void addDomainAlarms(Map<String, Alarm> alarms, Child child, DomainStatus status) {
         addTrustAlarm(alarms, child.id, status);
-        if (child.getSession() == null) {
+        if (isUnreachable(child)) {
             Alarm added = addAlarm(
                     alarms,
                     "domain_unreachable",
@@ -290,7 +290,7 @@ public final class OverviewBuilder {
                     1,
                     List.of());
             putAlarm(alarms, added.toBuilder().addAllUnreportedLinks(listUnreportedLinks(child)));
-        } else if (trust.isSlow(child.number, environment.getTimeNs())) {
+        } else if (child.getSession() != null && trust.isSlow(child.number, environment.getTimeNs())) {
             addAlarm(alarms, "domain_slow", child.id, "it missed a deadline, and is a last resort for new paths");
         }
         // The prefix keeps a child from raising an alarm in another domain's name.
@@ -311,6 +311,15 @@ public final class OverviewBuilder {
                     .toList();
             putAlarm(alarms, added.toBuilder().setDrained(alarm.getDrained()).addAllUnreportedLinks(unreportedLinks));
         }
+    }
+
+    /**
+     * A healthy child opens a new session after an election or a change of its inventory. A region's new leader does not wait for
+     * that, since the top group would clear the alarms of a child that is really absent.
+     */
+    private boolean isUnreachable(Child child) {
+        boolean isNewInRegion = topology.getInventory().hasOutsideDomain() && !child.hasHadSession();
+        return child.getSession() == null && (isNewInRegion || !child.isFailingOver(environment.getTimeNs()));
     }
 
     private List<String> listUnreportedLinks(Child child) {
