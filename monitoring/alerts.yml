@@ -15,8 +15,11 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} has no leader. Its rules keep forwarding, but it repairs nothing."
       # BulkheadGroupWithoutLeader needs a replica that answers, and only the parent reports an unreachable domain.
+      # A carrier scrapes neither a gateway nor the parent, whose loss makes four scrapes fail.
       - alert: BulkheadParentDown
-        expr: absent(bulkhead_replica_leader{group="parent"})
+        expr: >-
+          absent(bulkhead_replica_leader{group="parent"})
+          and on () (count({__name__=~"bulkhead_gateway_.+"}) or count(up{job="bulkhead"} == 0) >= 4)
         for: 15s
         labels: {severity: critical}
         annotations:

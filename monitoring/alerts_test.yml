@@ -36,6 +36,7 @@ tests:
       - {series: 'bulkhead_replica_leader{group="north", instance="b"}', values: 0+0x20}
       - {series: 'bulkhead_replica_ready{group="north", instance="a"}', values: 0+0x20}
       - {series: 'bulkhead_replica_term{group="north", instance="a"}', values: 3+1x20}
+      - {series: 'bulkhead_gateway_faults{instance="g"}', values: 0+0x20}
       - {series: 'bulkhead_domains_quarantined{instance="a"}', values: 1+0x20}
       - {series: 'bulkhead_domains_suspect{instance="a"}', values: 1+0x20}
       - {series: 'bulkhead_domains_unreachable{instance="a"}', values: 1+0x20}
@@ -66,6 +67,17 @@ tests:
           - {labels: '{alertname="BulkheadCertificateExpiring"}', value: 1}
           - {labels: '{alertname="BulkheadSwitchCertificateExpiring"}', value: 1}
           - {labels: '{alertname="BulkheadGroupWithoutParent"}', value: 2}
+  - name: the three replicas of a carrier are not the parent, but a fourth failed scrape may be
+    interval: 1m
+    input_series:
+      - {series: 'up{job="bulkhead", instance="a"}', values: 1x5 0x15}
+      - {series: 'up{job="bulkhead", instance="b"}', values: 1x5 0x15}
+      - {series: 'up{job="bulkhead", instance="c"}', values: 1x5 0x15}
+      - {series: 'up{job="bulkhead", instance="d"}', values: _x15 0x5}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="BulkheadParentDown"})', eval_time: 4m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BulkheadParentDown"})', eval_time: 10m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BulkheadParentDown"})', eval_time: 18m, exp_samples: [{labels: '{}', value: 1}]}
   - name: a parent with two replicas left has neither quorum nor redundancy
     interval: 1m
     input_series:

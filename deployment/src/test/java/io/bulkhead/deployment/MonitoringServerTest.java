@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.transport.Address;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.net.Socket;
 import java.net.URI;
 import java.net.URLConnection;
@@ -44,6 +45,14 @@ class MonitoringServerTest implements MonitoringServer.Probes {
     void onlyTheServersMachineIsLocal(String client, boolean isLocal) throws IOException {
         assertThat(MetricsAccess.isLocal(InetAddress.getByName(client), InetAddress.getByName("192.0.2.1")))
                 .isEqualTo(isLocal);
+    }
+
+    @Test
+    void everyAddressOfTheMachineIsLocal() throws IOException {
+        InetAddress server = InetAddress.getByName("192.0.2.1");
+
+        assertThat(NetworkInterface.networkInterfaces().flatMap(NetworkInterface::inetAddresses))
+                .allMatch(client -> MetricsAccess.isLocal(client, server));
     }
 
     @Override
