@@ -74,6 +74,7 @@ paths:
       tags: [flows]
       x-role: viewer
       summary: Get the last 12 changes of a flow, oldest first
+      description: With `destinations`, also the last 12 of each present receiver.
       parameters:
         - $ref: "#/components/parameters/Id"
       responses:
@@ -309,6 +310,7 @@ paths:
       tags: [operations]
       x-role: operator
       summary: Give an element no new path, and move its flows without loss
+      description: An element has one drain. Another, non-empty `reason` replaces its reason, actor and time.
       parameters:
         - $ref: "#/components/parameters/ElementKind"
         - $ref: "#/components/parameters/Id"
@@ -384,6 +386,10 @@ paths:
       description: 409 unless the flow is installed, and has a standby that works and crosses no drained element.
       parameters:
         - {name: destination, in: query, schema: {type: string}, description: The receiver. Required if the flow has `destinations`.}
+        - name: unchanged_since_ms
+          in: query
+          schema: {type: integer, format: int64, minimum: 0}
+          description: The flow's `changed_at_ms` as it was read. 412 if the flow or that receiver has changed since.
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdempotencyKey"
       responses:

@@ -9,6 +9,7 @@ import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.TrustState;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
@@ -378,6 +380,61 @@ class ConsoleIT extends BrowserTestBase {
 
         awaitText("#details", "Forwarding\nunknown");
         awaitText("#flows", "last confirmed on");
+    }
+
+    @Test
+    void showsThatForwardingOfAStreamOrAPendingDeleteIsUnknown() throws Exception {
+        String id = cluster.putFlows(1).get(0);
+        cluster.parent.updateFlows(List.of(id), flow -> flow.setDeleteRequested(true));
+        FlowRecord.Builder receiver = FlowRecord.newBuilder().setRevision(9).setState(FlowState.INSTALLED);
+        receiver.getSpecBuilder()
+                .setId("stream/pdc-1")
+                .setSource("pmu-1")
+                .setDestination("pdc-1")
+                .addDestinations("pdc-1");
+        receiver.getHealthBuilder().setLevel(FlowHealth.Level.UNKNOWN);
+        cluster.parent.addFlow(receiver);
+
+        selectFlow(id);
+
+        awaitText("#details", "Forwarding\nunknown");
+        awaitText("#flows", "unknown for 1 of 1 receivers");
+        assertThat(findElement("#flows").getText()).doesNotContain("forwarding to");
+    }
+
+    @Test
+    void showsErrorAndRejectedFieldOnALowScreen() {
+        browser.manage().window().setSize(new Dimension(1366, 640));
+        fillFlowForm();
+        findElement("dialog [name=port]").sendKeys("4713");
+        findElement("dialog [name=id]").sendKeys("?\n");
+        awaitText("dialog .error", "f1?");
+
+        for (String selector : List.of("dialog .error", "dialog [name=id]")) {
+            assertThat(browser.executeScript(
+                            "const box = arguments[0].getBoundingClientRect();"
+                                    + "return document.elementFromPoint(box.x + 5, box.y + 5) === arguments[0]",
+                            findElement(selector)))
+                    .as(selector)
+                    .isEqualTo(true);
+        }
+    }
+
+    @Test
+    void selectedLinkThatIsDownKeepsItsColourAndItsFilterEndsWithTheSelection() {
+        cluster.parent.updateOverview(overview -> overview.getLinksBuilder(0).setState(LinkStatus.State.DOWN));
+        signIn(ADMIN_TOKEN);
+        await().atMost(TIMEOUT).until(() -> getMapLabels("edge[state = 'down']").equals("west-core"));
+        String graph = "document.getElementById('map')._cyreg.cy";
+        String colourScript = "return " + graph + ".$id('link:west-core').style('line-color')";
+        Object expectedColour = browser.executeScript(colourScript);
+
+        selectMapElement("link:west-core");
+        awaitText("#flow-scope", "west-core");
+        assertThat(browser.executeScript(colourScript)).isEqualTo(expectedColour);
+
+        browser.executeScript(graph + ".emit('tap')");
+        assertThat(findElement("#flow-scope").isDisplayed()).isFalse();
     }
 
     @Test

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
 
 /** An operator's tasks in the console: maintenance, a cut, a refusal and reports, on several screens. */
@@ -123,6 +124,28 @@ class ControlRoomIT extends BrowserTestBase {
         await().atMost(TIMEOUT)
                 .until(() ->
                         client.getFlow(ids.get(0), Duration.ZERO).paths().get(0).latencyUs() == 2_500);
+    }
+
+    @Test
+    void switchoverActsOnlyOnThePathsThatWereShown() throws Exception {
+        List<String> ids = cluster.putFlows(1);
+        cluster.installFlows(ids);
+        cluster.parent.updateFlows(ids, flow -> flow.getPathsBuilder(1).setVersion(2));
+        selectFlow(ids.get(0));
+        clickButton("Switch to standby");
+        WebElement submitButton = findElement("dialog .primary");
+
+        cluster.send("POST", "/v1/flows/" + ids.get(0) + "/switchover", "");
+        submitButton.click();
+
+        awaitText("dialog .error", "has changed");
+        awaitText("dialog", "To\nwest › core › east (2.50 ms)");
+        assertThat(cluster.createClient()
+                        .getFlow(ids.get(0), Duration.ZERO)
+                        .paths()
+                        .get(0)
+                        .latencyUs())
+                .isEqualTo(2_500);
     }
 
     @Test

@@ -175,6 +175,12 @@ final class FakeParent implements Environment, LeaderLog {
         sendFeed();
     }
 
+    /** Stores a record that no request of this fake creates, such as a receiver's. */
+    synchronized void addFlow(FlowRecord.Builder flow) {
+        publishFlow(flow);
+        sendFeed();
+    }
+
     synchronized void purgeDeletedFlows() {
         flows.values().removeIf(flow -> flow.getState() == FlowState.DELETED);
         feed.values().removeIf(flow -> flow.getState() == FlowState.DELETED);
@@ -228,6 +234,11 @@ final class FakeParent implements Environment, LeaderLog {
                 } else if (message.getCommand().hasSwitchOver()) {
                     FlowRecord flow = Objects.requireNonNull(
                             flows.get(message.getCommand().getSwitchOver()));
+                    if (message.getCommand().hasUnchangedSinceMs()
+                            && flow.getChangedAtMs() > message.getCommand().getUnchangedSinceMs()) {
+                        return reply.setOutcome(createRejection(Outcome.Code.REVISION_MISMATCH, "", ""))
+                                .build();
+                    }
                     publishFlow(flow.toBuilder().removePaths(0).addPaths(flow.getPaths(0)));
                     reply.getOutcomeBuilder().setRevision(flow.getPaths(1).getVersion());
                 } else {

@@ -5,6 +5,7 @@ import static io.bulkhead.gateway.TestCluster.ADMIN_TOKEN;
 import static io.bulkhead.gateway.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.gateway.TestCluster.Response;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.InteriorReply;
 import io.bulkhead.protocol.InteriorRequest;
@@ -12,9 +13,10 @@ import io.bulkhead.transport.ConnectionListener;
 import io.bulkhead.transport.Identity;
 import java.io.IOException;
 import java.time.Clock;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The changes whose requests the parent does not see whole: interior drains and new tokens. */
+/** The changes whose requests or responses the parent does not see whole: interior drains, new tokens and switchovers. */
 class IdempotencyKeyTest extends GatewayTestBase {
     private static final String FIRST_PATH = "/v1/drains/switch/core-1?domain=core";
     private static final String SECOND_PATH = "/v1/drains/switch/core-2?domain=core";
@@ -99,6 +101,24 @@ class IdempotencyKeyTest extends GatewayTestBase {
         checkState(sendWithKey("DELETE", path, "") == 204);
 
         assertThat(sendWithKey("DELETE", path, "")).isEqualTo(204);
+    }
+
+    @Test
+    void retriedSwitchoverGetsItsFirstResponseAfterTheFlowHasMovedAgain() throws Exception {
+        List<String> ids = cluster.putFlows(1);
+        cluster.installFlows(ids);
+        cluster.parent.updateFlows(ids, flow -> flow.getPathsBuilder(1).setVersion(2));
+        String path = "/v1/flows/" + ids.get(0) + "/switchover";
+        Response first = cluster.sendRequest(0, ADMIN_TOKEN, "POST", path, "", "Idempotency-Key", "key-1");
+        checkState(first.getStatus() == 200 && cluster.send("POST", path, "").getStatus() == 200);
+
+        int otherIndex = cluster.startGateway(Clock.systemUTC(), TIMEOUT);
+        Response retry = cluster.sendRequest(otherIndex, ADMIN_TOKEN, "POST", path, "", "Idempotency-Key", "key-1");
+
+        assertThat(retry.getStatus()).isEqualTo(200);
+        assertThat(retry.getJson()).isEqualTo(first.getJson());
+        assertThat(listValues("/v1/audit", "entries", "action"))
+                .containsExactly("flow.switchover", "flow.switchover", "flow.put");
     }
 
     private void startDomain() throws IOException {

@@ -281,6 +281,19 @@ class RepairInServiceTest {
     }
 
     @Test
+    void conditionalSwitchoverFailsAfterAnotherOne() {
+        start("none");
+        FlowSpec flow = installFlow(createFlow(1, "e").addDiversity(Diversity.LINK));
+        OperationCommand.Builder command = OperationCommand.newBuilder()
+                .setSwitchOver(flow.getId())
+                .setUnchangedSinceMs(getRecord(flow).getChangedAtMs());
+
+        assertThat(sendCommand(command).getCode()).isEqualTo(Outcome.Code.ACCEPTED);
+        assertThat(sendCommand(command).getCode()).isEqualTo(Outcome.Code.REVISION_MISMATCH);
+        assertInstalledOn(flow, interiorLinks, 1, 0);
+    }
+
+    @Test
     void switchoverNeedsAStandby() {
         start("none");
         FlowSpec single = installFlow(createFlow(1, "e"));
@@ -367,14 +380,16 @@ class RepairInServiceTest {
     }
 
     private Outcome switchOver(String flowId) {
+        return sendCommand(OperationCommand.newBuilder().setSwitchOver(flowId));
+    }
+
+    private Outcome sendCommand(OperationCommand.Builder command) {
         List<Outcome> outcomes = new ArrayList<>();
         simulation.checker().permitMoves();
         simulation
                 .getOperator()
                 .sendRequest(
-                        GatewayMessage.newBuilder()
-                                .setCommand(OperationCommand.newBuilder().setSwitchOver(flowId)),
-                        reply -> outcomes.add(reply.getOutcome()));
+                        GatewayMessage.newBuilder().setCommand(command), reply -> outcomes.add(reply.getOutcome()));
         simulation.scheduler().runFor(500 * MILLISECOND_NS);
         return outcomes.get(0);
     }

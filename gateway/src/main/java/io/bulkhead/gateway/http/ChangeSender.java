@@ -1,5 +1,6 @@
 package io.bulkhead.gateway.http;
 
+import com.google.protobuf.ByteString;
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.gateway.parent.ScanQueue;
@@ -18,11 +19,13 @@ import io.bulkhead.protocol.Scope;
 import io.bulkhead.protocol.Submit;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Supplier;
 
 /** Sends changes to the parent in the name of their caller, who appears in the audit log. */
 public final class ChangeSender {
@@ -105,6 +108,36 @@ public final class ChangeSender {
                 .compose(reply -> reply.getOutcome().getCode() == Outcome.Code.NOT_FOUND
                         ? Future.failedFuture(failure)
                         : Future.succeededFuture(requireAcceptance(reply)));
+    }
+
+    /**
+     * For an accepted change whose response does not follow from the parent's reply: returns the body that an earlier attempt
+     * has built, or builds it and has the parent store it for the retries.
+     */
+    public Future<Buffer> buildResponseOnce(ApiRequest request, Supplier<Future<Buffer>> builder) {
+        String key = request.findHeader("Idempotency-Key");
+        if (key == null) {
+            return builder.get();
+        }
+        // No header has a line break, so no client can choose this key.
+        Caller.Builder caller = request.createCaller(key + "\nresponse");
+        return parent.sendRequest(GatewayMessage.newBuilder().setCaller(caller).setFindReply(true))
+                .compose(reply -> reply.hasStoredResponse()
+                        ? Future.succeededFuture(reply)
+                        : builder.get()
+                                .compose(body -> parent.sendRequest(GatewayMessage.newBuilder()
+                                        .setCaller(caller)
+                                        .setStoreResponse(ByteString.copyFrom(body.getBytes())))))
+                .map(reply -> {
+                    // A 429 would say that nothing has changed.
+                    if (!reply.hasStoredResponse()) {
+                        throw new ProblemException(
+                                503,
+                                "the change took effect, but its response was not stored: "
+                                        + reply.getOutcome().getDetail());
+                    }
+                    return Buffer.buffer(reply.getStoredResponse().toByteArray());
+                });
     }
 
     /** Sends a query, which changes nothing and is not audited, and fails if the parent rejects it. */

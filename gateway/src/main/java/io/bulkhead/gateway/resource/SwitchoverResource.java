@@ -3,6 +3,7 @@ package io.bulkhead.gateway.resource;
 import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.ChangeSender;
+import io.bulkhead.gateway.http.Json;
 import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.parent.FlowMirror;
 import io.bulkhead.gateway.parent.ParentLink;
@@ -54,13 +55,20 @@ public final class SwitchoverResource {
     }
 
     private Future<?> switchOverFlow(ApiRequest request, String id, String flowId) {
+        OperationCommand.Builder command = OperationCommand.newBuilder().setSwitchOver(flowId);
+        long unchangedSinceMs = request.getLongParameter("unchanged_since_ms", 0, Long.MAX_VALUE, -1);
+        if (unchangedSinceMs >= 0) {
+            command.setUnchangedSinceMs(unchangedSinceMs);
+        }
         return sender.sendChange(
                         request,
-                        GatewayMessage.newBuilder()
-                                .setCommand(OperationCommand.newBuilder().setSwitchOver(flowId)),
+                        GatewayMessage.newBuilder().setCommand(command),
                         ChangeSender.createAuditItem("flow.switchover", id, flowId.equals(id) ? "" : flowId))
-                .compose(reply -> awaitActivePath(id, reply.getOutcome().getRevision()))
-                .compose(flow -> request.sendJson(200, FlowView.create(flow, parent.getInventory())));
+                .compose(reply -> sender.buildResponseOnce(
+                        request,
+                        () -> awaitActivePath(id, reply.getOutcome().getRevision())
+                                .map(flow -> Json.encodeValue(FlowView.create(flow, parent.getInventory())))))
+                .compose(body -> request.sendBody(200, "application/json", body));
     }
 
     private Future<FlowRecord> awaitActivePath(String id, long version) {

@@ -46,8 +46,11 @@ async function describeElementState(kind, { id, state, drained: hasDrain, srlgs 
   return createElement("span", {}, prefix, drainLabel, ", ", createStateLabel(state));
 }
 
-/** `forwarding` is false also for a flow whose switches cannot be asked, and which probably forwards. */
-const describeForwarding = ({ forwarding, health }) => (forwarding ? "yes" : health === "unknown" ? "unknown" : "no");
+/** `forwarding` is false also for a flow that may forward: its switches cannot be asked, or have not confirmed its delete. */
+function describeForwarding({ forwarding, health, state, delete_requested: isDeleteRequested }) {
+  const isUnknown = health === "unknown" || (isDeleteRequested && state !== "deleted");
+  return forwarding ? "yes" : isUnknown ? "unknown" : "no";
+}
 
 function describeHistoryEntry(entry) {
   const outcome = entry.reason ? `${entry.reason}: ${entry.detail}` : entry.paths.map(formatPath).join("; ");
@@ -55,12 +58,23 @@ function describeHistoryEntry(entry) {
   return createElement("li", {}, createStateLabel(entry.state), summary, createHint(outcome));
 }
 
-function describeReceiver(id, receiver, createFormButton) {
+/** `receiver` is one of the flow's, or the flow itself. Returns null if that has no standby. */
+function createSwitchoverButton({ id, changed_at_ms: changedAtMs }, { destination, paths }, createFormButton) {
+  if (paths[1]?.role !== "standby") {
+    return null;
+  }
+  const button = createFormButton(FORMS.switchOver, { id, destination, paths, changedAtMs });
+  // The panel keeps its elements while they look the same.
+  button.dataset.changedAtMs = changedAtMs;
+  return button;
+}
+
+function describeReceiver(flow, receiver, createFormButton) {
   const { destination, paths } = receiver;
   const outcome = receiver.reason ? `${receiver.reason}: ${receiver.detail}` : paths.map(formatPath).join("; ");
-  const buttons = paths[1]?.role === "standby" ? [createFormButton(FORMS.switchOver, { id, destination })] : [];
+  const button = createSwitchoverButton(flow, receiver, createFormButton);
   const labels = [createStateLabel(receiver.state), ", ", createHealthLabel(receiver)];
-  return createElement("li", {}, `${destination}: `, ...labels, createHint(outcome), ...buttons);
+  return createElement("li", {}, `${destination}: `, ...labels, createHint(outcome), button);
 }
 
 async function describeFlow({ id }, { createFormButton }) {
@@ -98,10 +112,10 @@ async function describeFlow({ id }, { createFormButton }) {
       createButtonRow(
         canDelete && createFormButton(FORMS.editFlow, listFormValues(flow)),
         createFormButton(FORMS.availability, { id }),
-        canDelete && flow.paths[1]?.role === "standby" && createFormButton(FORMS.switchOver, { id }),
+        canDelete && createSwitchoverButton(flow, flow, createFormButton),
         canDelete && createFormButton(FORMS.deleteFlow, { id, revision: flow.revision }),
       ),
-      ...createList("Receivers", flow.receivers.map((receiver) => describeReceiver(id, receiver, createFormButton))),
+      ...createList("Receivers", flow.receivers.map((receiver) => describeReceiver(flow, receiver, createFormButton))),
       ...createList("History", history.entries.toReversed().map(describeHistoryEntry)),
     ],
   };

@@ -67,9 +67,7 @@ function openForm(form, initialValues, onSubmitted) {
     createHint(form.hint ?? ""),
     ...(form.describe?.(initialValues) ?? []),
     ...form.fields.map((field) => createInput(field, initialValues[field.name])),
-    progress,
-    error,
-    createElement("div", { className: "buttons" }, submitButton, cancelButton),
+    createElement("footer", {}, progress, error, createElement("div", { className: "buttons" }, submitButton, cancelButton)),
   );
   formElement.onchange = () => showApplicableFields(form, formElement);
   showApplicableFields(form, formElement);

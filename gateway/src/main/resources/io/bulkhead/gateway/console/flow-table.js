@@ -24,7 +24,14 @@ const COLUMNS = [
 function summarizeFlow(flow) {
   if (flow.receivers.length > 0) {
     const forwardingCount = flow.receivers.filter((receiver) => receiver.forwarding).length;
-    return `${flow.reason ? `${flow.reason}; ` : ""}forwarding to ${forwardingCount} of ${flow.receivers.length} receivers`;
+    const unknownCount = flow.receivers.filter(({ forwarding, health }) => !forwarding && health === "unknown").length;
+    return [
+      flow.reason,
+      (forwardingCount > 0 || unknownCount === 0) && `forwarding to ${forwardingCount} of ${flow.receivers.length} receivers`,
+      unknownCount > 0 && `unknown for ${unknownCount} of ${flow.receivers.length} receivers`,
+    ]
+      .filter(Boolean)
+      .join("; ");
   }
   if (flow.health === "unknown" && flow.paths.length > 0) {
     return `${flow.reason ? `${flow.reason}; ` : ""}last confirmed on ${formatPath(flow.paths[0])}`;
@@ -85,6 +92,12 @@ export class FlowTable {
       this.#filterForm.elements.paths.checked = isDown;
     }
     this.#filterForm.oninput();
+  }
+
+  clearScope() {
+    if (!this.#scopeButton.hidden) {
+      this.setScope(null, false);
+    }
   }
 
   /** Replaces all filters by `values`, whose keys are parameters of the listing. */

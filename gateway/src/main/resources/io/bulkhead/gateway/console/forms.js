@@ -1,5 +1,5 @@
 import { callApi, downloadFile, getJson, requireById } from "./api.js";
-import { describeAlarm } from "./dom.js";
+import { createDefinitions, describeAlarm, formatPath } from "./dom.js";
 import { createSpec, FLOW_FIELDS } from "./flow-form.js";
 
 const getFlowPath = (id) => `/v1/flows/${encodeURIComponent(id)}`;
@@ -43,7 +43,7 @@ export const FORMS = {
     title: "Request flow",
     isInHeader: true,
     fields: [{ name: "id", label: "ID", required: true }, ...FLOW_FIELDS],
-    conflictMessage: "A flow with this ID already exists.",
+    conflictMessage: "A flow with this ID already exists, and may be refused. Choose another ID, or select that flow to edit or delete it.",
     async submit(values, sendChange) {
       await sendChange("PUT", getFlowPath(values.id), createSpec(values), { "If-None-Match": "*" });
       return { kind: "flow", id: values.id };
@@ -98,9 +98,18 @@ export const FORMS = {
   switchOver: {
     title: "Switch to standby",
     hint: "The two paths exchange their roles, without loss.",
+    describe: ({ destination, paths: [active, standby] }) => [
+      createDefinitions([
+        ["Receiver", destination ?? ""],
+        ["From", formatPath(active)],
+        ["To", formatPath(standby)],
+      ]),
+    ],
     fields: [{ name: "id", label: "ID", readOnly: true }],
-    async submit({ id, destination }, sendChange) {
-      await sendChange("POST", `${getFlowPath(id)}/switchover${destination ? `?${new URLSearchParams({ destination })}` : ""}`);
+    conflictMessage: "The flow has changed since it was shown. Cancel, and check it again.",
+    async submit({ id, destination, changedAtMs }, sendChange) {
+      const query = new URLSearchParams({ ...(destination && { destination }), unchanged_since_ms: changedAtMs });
+      await sendChange("POST", `${getFlowPath(id)}/switchover?${query}`);
     },
   },
   drain: {

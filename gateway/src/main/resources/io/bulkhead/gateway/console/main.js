@@ -101,6 +101,8 @@ class Console {
     this.#selection = selection;
     if (["domain", "link", "srlg"].includes(selection?.kind)) {
       this.#table.setScope(selection, this.#isSelectionDown());
+    } else if (!selection) {
+      this.#table.clearScope();
     }
     this.#table.showSelection(selection);
     if (selection) {

@@ -31,9 +31,15 @@ function createStyle() {
     "node[?drained]": { "background-opacity": 0.3, "border-width": 2, "border-color": getColor("suspect") },
     "edge[?drained]": { "line-style": "dashed", "line-color": getColor("suspect"), width: 2 },
     "edge[state = 'unconfirmed']": { "line-style": "dotted" },
-    "edge[state = 'down']": { "line-style": "dashed", "line-color": getColor("quarantined"), width: 2, "z-index": 5 },
     "edge.standby": createPathStyle("standby"),
     "edge.active, edge.highlighted": createPathStyle("accent"),
+    // A link that is down keeps its colour when it is selected or on a path.
+    "edge[state = 'down']": {
+      "line-style": "dashed",
+      "line-color": getColor("quarantined"),
+      width: (edge) => (edge.is(".active, .standby, .highlighted") ? 5 : 2),
+      "z-index": 10,
+    },
   }).map(([selector, style]) => ({ selector, style }));
 }
 

@@ -238,6 +238,7 @@ public final class AccessServices {
                         request.getAcknowledgeAlarm().getId(),
                         request.getCaller().getName(),
                         environment.getWallTimeMs()));
+            case STORE_RESPONSE -> reply.setStoredResponse(request.getStoreResponse());
             case GET_HISTORY ->
                 reply.setFlowHistory(
                         histories.getHistory(request.getGetHistory().getFlowId()));

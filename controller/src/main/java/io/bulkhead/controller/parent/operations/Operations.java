@@ -179,10 +179,7 @@ public final class Operations {
             case SET_INTERIOR_DRAIN -> setInteriorDrain(command.getSetInteriorDrain());
             case SWITCH_OVER ->
                 Switchovers.switchOver(
-                        command.getSwitchOver(),
-                        flows.findById(command.getSwitchOver()),
-                        migrations,
-                        drains.getSelection());
+                        command, flows.findById(command.getSwitchOver()), migrations, drains.getSelection());
             case BODY_NOT_SET -> RequestHandler.buildError(Outcome.Code.INVALID, "command", "", "is not supported");
         };
     }

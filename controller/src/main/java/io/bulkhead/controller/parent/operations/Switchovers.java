@@ -5,6 +5,7 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.update.MigrationScheduler;
+import io.bulkhead.protocol.OperationCommand;
 import io.bulkhead.protocol.Outcome;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +13,18 @@ import org.jspecify.annotations.Nullable;
 final class Switchovers {
     private Switchovers() {}
 
-    static Outcome switchOver(String id, @Nullable Flow flow, MigrationScheduler migrations, Selection drained) {
+    static Outcome switchOver(
+            OperationCommand command, @Nullable Flow flow, MigrationScheduler migrations, Selection drained) {
+        String id = command.getSwitchOver();
         if (flow == null || flow.isDeleteRequested()) {
             return RequestHandler.buildError(Outcome.Code.NOT_FOUND, "id", id, "is not a known flow");
+        }
+        if (command.hasUnchangedSinceMs() && flow.hasChangedAfter(command.getUnchangedSinceMs())) {
+            return RequestHandler.buildError(
+                    Outcome.Code.REVISION_MISMATCH,
+                    "unchanged_since_ms",
+                    Long.toString(command.getUnchangedSinceMs()),
+                    "is before the flow's latest change");
         }
         String obstacle = findObstacle(flow, drained);
         if (obstacle != null) {

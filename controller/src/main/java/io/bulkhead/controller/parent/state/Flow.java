@@ -390,6 +390,11 @@ public final class Flow {
         return reservedKbps;
     }
 
+    /** A change that clients have yet to see counts as a later one. */
+    public boolean hasChangedAfter(long timeMs) {
+        return isUnpublished || changedAtMs > timeMs;
+    }
+
     /** Returns whether the flow's record in the log is current. */
     public boolean isLogged() {
         return !isDirty && !isUnpublished && loggedOffer == null;
