@@ -6,9 +6,13 @@ import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.IntSets;
 import io.bulkhead.routing.Terminal;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** A path over virtual big switches: one leg, then a boundary link and a leg for each further visit to a domain. */
 final class AbstractPath {
+    private static final int[][] SINGLE_LEGS =
+            IntStream.range(0, 16).mapToObj(leg -> new int[] {leg}).toArray(int[][]::new);
+
     private final BoundaryTopology topology;
     final End source;
     final End destination;
@@ -71,12 +75,12 @@ final class AbstractPath {
         return leg == links.length ? Terminal.ofEndpoint(destination.endpoint()) : Terminal.ofPort(links[leg] >> 1);
     }
 
-    /** Returns the indexes of the legs in {@code domain}. */
+    /** Returns the indexes of the legs in {@code domain}. Read-only. */
     int[] getLegsIn(int domain) {
         int[] legs = IntSets.EMPTY;
         for (int leg = 0; leg < getLegCount(); leg++) {
             if (getDomain(leg) == domain) {
-                legs = IntSets.add(legs, leg);
+                legs = legs.length == 0 && leg < SINGLE_LEGS.length ? SINGLE_LEGS[leg] : IntSets.add(legs, leg);
             }
         }
         return legs;

@@ -24,8 +24,12 @@ final class Candidate {
     /** Two paths meet in an end domain by necessity, so the longest detours are there. */
     private static final int END_DOMAIN_WEIGHT = 4;
 
+    private static final DomainPlan[] NO_PLANS = {};
+
     final List<AbstractPath> paths;
-    final List<DomainPlan> plans = new ArrayList<>();
+    /** An array, because the compiler does not eliminate the iterators of a list. */
+    DomainPlan[] plans = NO_PLANS;
+
     private final Demand demand;
     private final List<PathConstraints> constraints;
 
@@ -79,9 +83,10 @@ final class Candidate {
             DomainPlan plan = findPlan(domain);
             if (plan == null) {
                 plan = new DomainPlan(demand, domain);
-                plans.add(plan);
+                plans = Arrays.copyOf(plans, plans.length + 1);
+                plans[plans.length - 1] = plan;
             }
-            plan.sides.add(new Side(
+            plan.addSide(new Side(
                     pathIndex,
                     path,
                     legs,
@@ -134,7 +139,9 @@ final class Candidate {
 
     BitSet getDomains() {
         BitSet domains = new BitSet();
-        plans.forEach(plan -> domains.set(plan.domain));
+        for (DomainPlan plan : plans) {
+            domains.set(plan.domain);
+        }
         return domains;
     }
 
@@ -283,7 +290,10 @@ final class Candidate {
             if (stream != null) {
                 route.setStream(stream);
             }
-            record.setRoute(route.addAllDomains(listRouteDomains(path, legs)));
+            if (demand.topology().hasRegions()) {
+                route.addAllDomains(listRouteDomains(path, legs));
+            }
+            record.setRoute(route);
         }
         return record.build();
     }

@@ -27,10 +27,10 @@ final class CorrectionParser {
 
     private final Demand demand;
     private final int domain;
-    private final List<Side> sides;
+    private final Side[] sides;
     private final int endpointIndex;
 
-    CorrectionParser(Demand demand, int domain, List<Side> sides) {
+    CorrectionParser(Demand demand, int domain, Side[] sides) {
         this.demand = demand;
         this.domain = domain;
         this.sides = sides;
@@ -40,7 +40,7 @@ final class CorrectionParser {
     /** The sides of the result are those of the request. */
     Correction parseCorrection(CostCorrection message) throws InvalidClaimException {
         DomainCosts.checkMaxSize("alternatives", message.getAlternativesCount(), InteriorRouter.MAX_ALTERNATIVE_COUNT);
-        if (sides.size() == 1 && message.getAlternativesCount() > 1) {
+        if (sides.length == 1 && message.getAlternativesCount() > 1) {
             throw new InvalidClaimException(MALFORMED, "a correction for one side has several alternatives");
         }
         DomainCosts.checkMaxSize("terminals", message.getTerminalsCount(), endpointIndex + 1);
@@ -73,7 +73,7 @@ final class CorrectionParser {
         DomainCosts.checkMaxSize("rows", message.getRowsCount(), 4 * (endpointIndex + 1));
         List<List<Row>> rowsBySide = List.of(new ArrayList<>(2), new ArrayList<>(2));
         for (CostRow row : message.getRowsList()) {
-            if (row.getSide() < 0 || row.getSide() >= sides.size()) {
+            if (row.getSide() < 0 || row.getSide() >= sides.length) {
                 throw new InvalidClaimException(MALFORMED, "side " + row.getSide() + " is not in the request");
             }
             DomainCosts.checkSize("latencies_us", row.getLatenciesUsCount(), columns.length);
@@ -114,10 +114,10 @@ final class CorrectionParser {
     }
 
     private int[] parseAssumedSrlgs(CostCorrection message, int side) throws InvalidClaimException {
-        if (side >= message.getAssumedSrlgsCount() || side >= sides.size()) {
+        if (side >= message.getAssumedSrlgsCount() || side >= sides.length) {
             return IntSets.EMPTY;
         }
-        int[] avoidedSrlgs = sides.get(side).avoidedSrlgs;
+        int[] avoidedSrlgs = sides[side].avoidedSrlgs;
         DomainCosts.checkMaxSize("assumed_srlgs", message.getAssumedSrlgs(side).getSrlgsCount(), avoidedSrlgs.length);
         int[] srlgs = IntSets.EMPTY;
         for (int srlg : message.getAssumedSrlgs(side).getSrlgsList()) {

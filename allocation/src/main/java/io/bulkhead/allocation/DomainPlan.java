@@ -9,28 +9,27 @@ import io.bulkhead.protocol.CostCorrection;
 import io.bulkhead.protocol.CostRow;
 import io.bulkhead.protocol.HeldLeg;
 import io.bulkhead.protocol.LegAnswer;
-import io.bulkhead.protocol.LegRequest;
-import io.bulkhead.protocol.SideRequest;
-import io.bulkhead.protocol.allocation.PackedRequest;
+import io.bulkhead.protocol.allocation.ShapeWriter;
 import io.bulkhead.routing.IntSets;
 import io.bulkhead.routing.InvalidClaimException;
 import io.bulkhead.routing.Latency;
 import io.bulkhead.routing.PortContract;
 import io.bulkhead.routing.Terminal;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One domain's part of a candidate: the legs that it needs, the request for them, and what the domain holds. */
 final class DomainPlan {
+    private static final Side[] NO_SIDES = {};
+
     final int domain;
 
     /** The candidate's paths that visit the domain, in the order of the request. */
-    final List<Side> sides = new ArrayList<>(2);
+    Side[] sides = NO_SIDES;
 
     private final Demand demand;
     private boolean isAsked;
@@ -41,6 +40,11 @@ final class DomainPlan {
     DomainPlan(Demand demand, int domain) {
         this.demand = demand;
         this.domain = domain;
+    }
+
+    void addSide(Side side) {
+        sides = Arrays.copyOf(sides, sides.length + 1);
+        sides[sides.length - 1] = side;
     }
 
     boolean isHeld() {
@@ -73,15 +77,15 @@ final class DomainPlan {
 
     /** Takes over what the domain holds for {@code previous}, if that satisfies this plan. */
     void adoptHold(DomainPlan previous) {
-        if (!previous.held || previous.sides.size() != sides.size()) {
+        if (!previous.held || previous.sides.length != sides.length) {
             return;
         }
-        for (int shift = 0; shift < sides.size() && !held; shift++) {
+        for (int shift = 0; shift < sides.length && !held; shift++) {
             held = true;
-            for (int index = 0; index < sides.size(); index++) {
-                Side previousSide = previous.sides.get((index + shift) % sides.size());
-                held &= sides.get(index).canAdopt(previousSide);
-                sides.get(index).setHeldLegs(previousSide.heldLegs);
+            for (int index = 0; index < sides.length; index++) {
+                Side previousSide = previous.sides[(index + shift) % sides.length];
+                held &= sides[index].canAdopt(previousSide);
+                sides[index].setHeldLegs(previousSide.heldLegs);
             }
         }
     }
@@ -90,38 +94,21 @@ final class DomainPlan {
         held = false;
     }
 
-    /** Adds the sides to {@code builder}, without their targets and limits. */
-    LegRequest.Builder addSides(LegRequest.Builder builder) {
+    /** Adds the sides to {@code shape}, without their targets and limits. */
+    void addSides(ShapeWriter shape) {
         for (Side side : sides) {
-            SideRequest.Builder message = SideRequest.newBuilder();
-            side.visitTerminals(message::addTerminals);
-            for (int srlg : side.avoidedSrlgs) {
-                message.addAvoidedSrlgs(srlg);
-            }
-            builder.addSides(message);
-        }
-        return builder;
-    }
-
-    /** Adds to {@code key} all that {@link #addSides} depends on. */
-    void addSidesToKey(IntArrayList key) {
-        for (Side side : sides) {
-            key.add(side.legs.length);
-            side.visitTerminals(key::add);
-            key.add(side.avoidedSrlgs.length);
-            key.addElements(key.size(), side.avoidedSrlgs);
+            shape.addSide(side.listTerminals(), side.avoidedSrlgs);
         }
     }
 
-    Step.DomainRequest createRequest(PackedRequest.Shape shape) {
+    Step.DomainRequest createRequest(ShapeWriter shape) {
         isAsked = true;
-        int[] budgetsUs = new int[2 * sides.size()];
-        for (int index = 0; index < sides.size(); index++) {
-            budgetsUs[2 * index] = sides.get(index).targetUs;
-            budgetsUs[2 * index + 1] = sides.get(index).limitUs;
+        int[] budgetsUs = new int[2 * sides.length];
+        for (int index = 0; index < sides.length; index++) {
+            budgetsUs[2 * index] = sides[index].targetUs;
+            budgetsUs[2 * index + 1] = sides[index].limitUs;
         }
-        return new Step.DomainRequest(
-                domain, new PackedRequest(shape, demand.spec().getBandwidthKbps(), budgetsUs));
+        return new Step.DomainRequest(domain, shape.buildRequest(demand.spec().getBandwidthKbps(), budgetsUs));
     }
 
     /** Validates the legs of the answer and records them as held. */
@@ -145,14 +132,14 @@ final class DomainPlan {
             side.setHeldLegs(legs);
         }
         held = true;
-        for (int sideIndex = 0; sideIndex < sides.size() && held; sideIndex++) {
+        for (int sideIndex = 0; sideIndex < sides.length && held; sideIndex++) {
             applyContract(sideIndex);
         }
     }
 
     /** Raises each transit leg to its latency floor, and turns one above its bandwidth ceiling into a rejection. */
     private void applyContract(int sideIndex) {
-        Side side = sides.get(sideIndex);
+        Side side = sides[sideIndex];
         PortContract contract = demand.topology().getContract(domain);
         for (int index = 0; index < side.legs.length; index++) {
             int leg = side.legs[index];
@@ -178,7 +165,7 @@ final class DomainPlan {
 
     /** Returns what the domain would have answered with the interior of its contract. */
     private LegAnswer createCeilingRejection(int sideIndex, int leg) {
-        AbstractPath path = sides.get(sideIndex).path;
+        AbstractPath path = sides[sideIndex].path;
         PortContract contract = demand.topology().getContract(domain);
         CostCorrection.Builder correction = CostCorrection.newBuilder().setCapacityLimited(true);
         CostRow.Builder row = correction
@@ -239,7 +226,7 @@ final class DomainPlan {
         }
         Correction correction = new CorrectionParser(demand, domain, sides).parseCorrection(received.getCorrection());
         findings.addCorrection(received.getCorrection(), correction);
-        if (!correction.contradictsPaths(sides.get(0).path, sides.size() == 2 ? sides.get(1).path : null)) {
+        if (!correction.contradictsPaths(sides[0].path, sides.length == 2 ? sides[1].path : null)) {
             findings.proposeExclusion(excludeLegs(correction));
         } else {
             findings.markCandidateCorrected();
@@ -249,9 +236,9 @@ final class DomainPlan {
     /** Returns the statement that these legs are not all used together. */
     private Correction excludeLegs(Correction correction) {
         List<Alternative> alternatives = new ArrayList<>();
-        for (int index = 0; index < sides.size(); index++) {
-            for (int leg : sides.get(index).legs) {
-                AbstractPath path = sides.get(index).path;
+        for (int index = 0; index < sides.length; index++) {
+            for (int leg : sides[index].legs) {
+                AbstractPath path = sides[index].path;
                 LegBounds bounds = LegBounds.excludeLeg(
                         demand.getEndpointIndex(domain), path.getEntryIndex(leg), path.getExitIndex(leg));
                 alternatives.add(index == 0 ? new Alternative(bounds, null) : new Alternative(null, bounds));
@@ -288,11 +275,13 @@ final class DomainPlan {
             this.limitUs = limitUs;
         }
 
-        private void visitTerminals(IntConsumer visitor) {
-            for (int leg : legs) {
-                visitor.accept(path.getEntryTerminal(leg));
-                visitor.accept(path.getExitTerminal(leg));
+        private int[] listTerminals() {
+            int[] terminals = new int[2 * legs.length];
+            for (int index = 0; index < legs.length; index++) {
+                terminals[2 * index] = path.getEntryTerminal(legs[index]);
+                terminals[2 * index + 1] = path.getExitTerminal(legs[index]);
             }
+            return terminals;
         }
 
         private void setHeldLegs(HeldLeg[] newLegs) {

@@ -111,7 +111,11 @@ final class Findings {
                 fullDomains.set(premise.getDomain());
             }
         }
-        conflicts.stream().filter(conflict -> !srlgConflicts.contains(conflict)).forEach(this::addSrlgConflict);
+        for (SrlgConflict conflict : conflicts) {
+            if (!srlgConflicts.contains(conflict)) {
+                addSrlgConflict(conflict);
+            }
+        }
     }
 
     boolean hasPremise(Premise premise) {
@@ -245,7 +249,8 @@ final class Findings {
     /** Returns {@code constraints} with the bounds that hold for a path that avoids its SRLGs, whatever its partner. */
     PathConstraints applyUnconditionalBounds(PathConstraints constraints, boolean isSinglePath) {
         PathConstraints result = constraints;
-        for (Correction correction : corrections) {
+        for (int index = 0; index < corrections.size(); index++) {
+            Correction correction = corrections.get(index);
             Correction.Alternative alternative = correction.alternatives().get(0);
             if (isSinglePath || correction.isUnconditional()) {
                 result = result.withLowerBounds(correction.domain(), alternative.firstBounds())

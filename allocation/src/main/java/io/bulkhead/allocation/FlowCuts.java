@@ -61,11 +61,11 @@ final class FlowCuts {
 
     /** Returns the cuts of the legs that are not held yet. It omits the full ones, which admission must not test again. */
     CutLedger.Charge createCharge(TopologyView view, Candidate candidate) {
-        LongArrayList legCuts = new LongArrayList(4 * candidate.plans.size());
+        LongArrayList legCuts = new LongArrayList();
         for (DomainPlan plan : candidate.plans) {
             ChildCuts cuts = plan.isHeld() ? null : snapshot.findCuts(plan.domain);
-            for (int index = 0; cuts != null && index < plan.sides.size(); index++) {
-                DomainPlan.Side side = plan.sides.get(index);
+            for (int index = 0; cuts != null && index < plan.sides.length; index++) {
+                DomainPlan.Side side = plan.sides[index];
                 for (int leg : side.legs) {
                     long crossedCuts = getCrossedCuts(view, cuts, side.path, leg) & ~cuts.getFullCuts(bandwidthKbps);
                     if (crossedCuts != 0) {
@@ -75,7 +75,7 @@ final class FlowCuts {
                 }
             }
         }
-        return new CutLedger.Charge(bandwidthKbps, legCuts.toLongArray());
+        return legCuts.isEmpty() ? CutLedger.Charge.NONE : new CutLedger.Charge(bandwidthKbps, legCuts.toLongArray());
     }
 
     private long getBlockingCuts(TopologyView view, int domain, ChildCuts cuts) {

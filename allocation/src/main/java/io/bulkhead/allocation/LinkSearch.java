@@ -300,7 +300,8 @@ final class LinkSearch {
      */
     private void relaxExits(int node, long key, int domain, int[] legsUs, int fromPort, int toPort) {
         int[] exits = topology.exits[domain];
-        int[] remainingUs = goalTree == null ? graph.view.linkLatenciesUs : goalTree.remainingUs;
+        int[] remainingUs = goalTree == null ? graph.view.exitLatenciesUs : goalTree.getRemainingUs(graph.view, domain);
+        int offset = graph.view.portOffsets[domain];
         long cost = costs[node];
         int slackUs = limitUs - getLatencyUs(cost);
         int marginUs = goalTree == null || ++partialCount > MAX_PARTIAL_COUNT
@@ -308,11 +309,11 @@ final class LinkSearch {
                 : (int) Math.min(slackUs, key - cost + Math.max(0, key - leastKey));
         int nextUs = Integer.MAX_VALUE;
         for (int port = fromPort; port < toPort; port++) {
-            int exit = exits[port];
-            int restUs = legsUs[port] + remainingUs[exit];
+            int restUs = legsUs[port] + remainingUs[offset + port];
             if (restUs > marginUs) {
                 nextUs = Math.min(nextUs, restUs);
-            } else if (exit != (node ^ 1)) {
+            } else if (exits[port] != (node ^ 1)) {
+                int exit = exits[port];
                 relaxExit(exit, cost + legsUs[port] + topology.getLatencyUs(exit), cost + restUs, node);
             }
         }

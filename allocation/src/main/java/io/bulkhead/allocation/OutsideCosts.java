@@ -21,7 +21,8 @@ public final class OutsideCosts {
         for (int exit : exits) {
             costs.addPorts(exit >> 1);
             for (int otherExit : exits) {
-                costs.addPortLatenciesUs(Math.min(Latency.UNREACHABLE, siblings.getDistancesUs(otherExit ^ 1)[exit]));
+                costs.addPortLatenciesUs(Math.min(
+                        Latency.UNREACHABLE, siblings.getDistancesUs(otherExit ^ 1)[siblings.getPortOffset(exit)]));
             }
         }
         return costs.build();

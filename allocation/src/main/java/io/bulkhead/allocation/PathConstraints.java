@@ -1,6 +1,7 @@
 package io.bulkhead.allocation;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.bulkhead.routing.IntSets;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -61,14 +62,14 @@ final class PathConstraints {
 
     /** Sorted, so that more requests are equal. */
     int[] listAvoidedSrlgs() {
-        IntArrayList srlgs = new IntArrayList();
+        int[] srlgs = IntSets.EMPTY;
         for (PathConstraints node = this; node != null; node = node.next) {
             if (node.kind == Kind.SRLG) {
-                srlgs.add(node.value);
+                srlgs = IntSets.add(srlgs, node.value);
             }
         }
-        srlgs.unstableSort(null);
-        return srlgs.toIntArray();
+        Arrays.sort(srlgs);
+        return srlgs;
     }
 
     PathConstraints withoutLink(int link) {

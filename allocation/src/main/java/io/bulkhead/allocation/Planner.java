@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -212,8 +211,12 @@ final class Planner {
             }
         }
         BitSet domains = new BitSet();
-        next.paths.forEach(
-                path -> IntStream.range(0, path.getLegCount()).forEach(leg -> domains.set(path.getDomain(leg))));
+        for (int index = 0; usable != null && index < next.paths.size(); index++) {
+            AbstractPath path = next.paths.get(index);
+            for (int leg = 0; leg < path.getLegCount(); leg++) {
+                domains.set(path.getDomain(leg), usable.pool.hasDomain(path.getDomain(leg)));
+            }
+        }
         for (int domain = domains.nextSetBit(0);
                 usable != null && domain >= 0;
                 domain = domains.nextSetBit(domain + 1)) {
@@ -224,9 +227,12 @@ final class Planner {
                 added.add(premise);
             }
         }
+        if (added.isEmpty()) {
+            return false;
+        }
         findings.addPremises(added, List.of());
-        ignoresCuts |= !added.isEmpty();
-        return !added.isEmpty();
+        ignoresCuts = true;
+        return true;
     }
 
     /** Once this finds nothing, the flow asks for legs across full cuts, because only corrections prove that it does not fit. */

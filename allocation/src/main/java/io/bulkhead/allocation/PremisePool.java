@@ -1,7 +1,7 @@
 package io.bulkhead.allocation;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -51,6 +51,9 @@ public final class PremisePool {
     private final List<Entry> entries = new ArrayList<>();
     private final List<Entry> unpublished = new ArrayList<>();
 
+    /** The domains of the entries that are true. */
+    private final BitSet domains = new BitSet();
+
     /** Adds the premises of a refusal at {@code rank}. Its requests must have admitted all of the children's links. */
     public void addPremises(CapacityDeficit shortage, int rank) {
         for (Premise premise : shortage.premises) {
@@ -76,11 +79,15 @@ public final class PremisePool {
     public void publishPremises(Cut.ConditionTest conditions, long nowNs) {
         unpublished.forEach(entry -> insertEntry(entry, nowNs));
         unpublished.clear();
+        domains.clear();
         for (Entry entry : entries) {
             if (!entry.isRemoved && nowNs - entry.addedNs > LIFETIME_NS) {
                 removeEntry(entry);
             }
             entry.isTrue = !entry.isRemoved && conditions.isTrue(entry.domain, entry.conditionId);
+            if (entry.isTrue) {
+                domains.set(entry.domain);
+            }
         }
         entries.removeIf(entry -> entry.isRemoved);
     }
@@ -123,6 +130,10 @@ public final class PremisePool {
         return !entries.isEmpty() || !unpublished.isEmpty();
     }
 
+    boolean hasDomain(int domain) {
+        return domains.get(domain);
+    }
+
     boolean isEmpty() {
         return entries.isEmpty();
     }
@@ -131,13 +142,12 @@ public final class PremisePool {
     @Nullable
     Premise findPremise(PremiseScope scope, int rank, Predicate<Premise> predicate) {
         NavigableMap<Long, List<Entry>> byBandwidth = entriesByScope.get(getKey(scope));
-        for (List<Entry> siblings : byBandwidth == null
-                ? List.<List<Entry>>of()
-                : byBandwidth
-                        .headMap(scope.bandwidthKbps(), true)
-                        .descendingMap()
-                        .values()) {
-            for (Entry entry : Lists.reverse(siblings)) {
+        for (Map.Entry<Long, List<Entry>> siblings =
+                        byBandwidth == null ? null : byBandwidth.floorEntry(scope.bandwidthKbps());
+                siblings != null;
+                siblings = Objects.requireNonNull(byBandwidth).lowerEntry(siblings.getKey())) {
+            for (int index = siblings.getValue().size() - 1; index >= 0; index--) {
+                Entry entry = siblings.getValue().get(index);
                 if (entry.isTrue && entry.minRank <= rank && predicate.test(entry.premise)) {
                     return entry.premise;
                 }

@@ -5,10 +5,8 @@ import io.bulkhead.protocol.LegCredit;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
-import io.bulkhead.protocol.allocation.PackedRequest.Shape;
+import io.bulkhead.protocol.allocation.ShapeWriter;
 import io.bulkhead.routing.BoundaryTopology;
-import io.bulkhead.routing.IntKeyCache;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -22,9 +20,6 @@ import java.util.function.IntPredicate;
 record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths related, boolean keepsReservations) {
     /** A full matrix costs a domain one search for each port, and saves rounds only if the domain keeps failing. */
     private static final int ALL_ROWS_FAILURE_COUNT = 3;
-
-    private static final ThreadLocal<IntKeyCache<Shape>> SHARED_SHAPES =
-            ThreadLocal.withInitial(() -> new IntKeyCache<>(1 << 13));
 
     /** Returns whether a directed link has the bandwidth. The negotiation holds {@code heldLinks} already. */
     IntPredicate createCapacityTest(long[] residualKbps, int[] heldLinks) {
@@ -71,7 +66,8 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
 
     static long sumCreditsKbps(List<PathRecord> paths, int directedLink) {
         long creditKbps = 0;
-        for (PathRecord path : paths) {
+        for (int position = 0; position < paths.size(); position++) {
+            PathRecord path = paths.get(position);
             RouteRecord route = path.getRoute();
             for (int index = 0; index < route.getLinksCount(); index++) {
                 if (route.getLinks(index) == directedLink) {
@@ -84,7 +80,7 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
 
     /** Asks for the legs that {@code candidate} does not hold yet. They must be disjoint from {@code fixedPaths}. */
     Step.Ask createAsk(Candidate candidate, List<PathRecord> fixedPaths, Findings findings, CutLedger.Charge charge) {
-        List<Step.DomainRequest> requests = new ArrayList<>(candidate.plans.size());
+        List<Step.DomainRequest> requests = new ArrayList<>(candidate.plans.length);
         for (DomainPlan plan : candidate.plans) {
             if (!plan.isHeld()) {
                 requests.add(createRequest(plan, fixedPaths, findings));
@@ -92,41 +88,11 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
         }
         if (requests.isEmpty()) {
             // Only the split of the slack changed. An Ask needs a request, so confirm one hold.
-            DomainPlan plan = candidate.plans.get(0);
+            DomainPlan plan = candidate.plans[0];
             plan.discardHold();
             requests.add(createRequest(plan, fixedPaths, findings));
         }
         return new Step.Ask(candidate.getLinks(), requests, candidate.getDomains(), charge);
-    }
-
-    /** Most requests are for transit through a domain in which the flow has no legs yet, and many flows share their shape. */
-    private Step.DomainRequest createRequest(DomainPlan plan, List<PathRecord> fixedPaths, Findings findings) {
-        if (!isShapeShared(plan.domain, fixedPaths, findings)) {
-            return plan.createRequest(createShape(plan, fixedPaths, findings));
-        }
-        IntKeyCache<Shape> shapes = SHARED_SHAPES.get();
-        IntArrayList key = shapes.clearKey();
-        key.add((demand.rules().node() ? 1 : 0)
-                | (demand.rules().srlg() ? 2 : 0)
-                | (demand.spec().getBidirectional() ? 4 : 0)
-                | (keepsReservations ? 8 : 0)
-                | (findings.needsConditions ? 16 : 0));
-        plan.addSidesToKey(key);
-        Shape shape = shapes.findValue();
-        if (shape == null) {
-            shape = createShape(plan, fixedPaths, findings);
-            shapes.putValue(shape);
-        }
-        return plan.createRequest(shape);
-    }
-
-    private boolean isShapeShared(int domain, List<PathRecord> fixedPaths, Findings findings) {
-        return !demand.isEndDomain(domain)
-                && !demand.topology().isRegion(domain)
-                && related.equals(RelatedPaths.NONE)
-                && findings.getFailureCount(domain) == 0
-                && !entersDomain(heldPaths, domain)
-                && !entersDomain(fixedPaths, domain);
     }
 
     boolean entersDomain(List<PathRecord> paths, int domain) {
@@ -141,33 +107,47 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
         return false;
     }
 
-    /** Whatever this sets for a {@linkplain #isShapeShared shared shape} must be in the key of {@link #createRequest}. */
-    private Shape createShape(DomainPlan plan, List<PathRecord> fixedPaths, Findings findings) {
+    private Step.DomainRequest createRequest(DomainPlan plan, List<PathRecord> fixedPaths, Findings findings) {
         BoundaryTopology topology = demand.topology();
-        LegRequest.Builder request = LegRequest.newBuilder()
-                .setNodeDisjoint(demand.rules().node())
-                .setSrlgDisjoint(demand.rules().srlg())
-                .setBidirectional(demand.spec().getBidirectional())
-                .setKeepsReservations(keepsReservations)
-                .setNeedsConditions(findings.needsConditions)
-                .setNeedsAllRows(findings.getFailureCount(plan.domain) >= ALL_ROWS_FAILURE_COUNT);
-        for (PathRecord path : fixedPaths) {
-            topology.visitLegs(demand.sourceDomain(), path, plan.domain, request::addFixedLegIds);
+        ShapeWriter shape = ShapeWriter.beginShape();
+        plan.addSides(shape);
+        shape.setFlag(LegRequest.NODE_DISJOINT_FIELD_NUMBER, demand.rules().node());
+        shape.setFlag(LegRequest.SRLG_DISJOINT_FIELD_NUMBER, demand.rules().srlg());
+        for (int index = 0; index < fixedPaths.size(); index++) {
+            topology.visitLegs(demand.sourceDomain(), fixedPaths.get(index), plan.domain, shape::addFixedLegId);
         }
-        for (PathRecord path : heldPaths) {
+        for (int index = 0; index < heldPaths.size(); index++) {
+            PathRecord path = heldPaths.get(index);
             topology.visitLegs(
-                    demand.sourceDomain(), path, plan.domain, legId -> request.addCredits(createCredit(path, legId)));
+                    demand.sourceDomain(),
+                    path,
+                    plan.domain,
+                    legId -> shape.addCredit(legId, path.getBandwidthKbps(), legId == path.getFirstLegId()));
         }
-        RelatedPathRules.addLegs(request, demand, related, plan.domain);
-        if (topology.isRegion(plan.domain)) {
+        shape.setFlag(
+                LegRequest.NEEDS_ALL_ROWS_FIELD_NUMBER,
+                findings.getFailureCount(plan.domain) >= ALL_ROWS_FAILURE_COUNT);
+        shape.setFlag(LegRequest.BIDIRECTIONAL_FIELD_NUMBER, demand.spec().getBidirectional());
+        shape.setFlag(LegRequest.NEEDS_CONDITIONS_FIELD_NUMBER, findings.needsConditions);
+        shape.setFlag(LegRequest.KEEPS_RESERVATIONS_FIELD_NUMBER, keepsReservations);
+        if (topology.isRegion(plan.domain) || !related.equals(RelatedPaths.NONE)) {
+            shape.addFields(createOptionalFields(plan.domain));
+        }
+        return plan.createRequest(shape);
+    }
+
+    private LegRequest createOptionalFields(int domain) {
+        LegRequest.Builder request = LegRequest.newBuilder();
+        RelatedPathRules.addLegs(request, demand, related, domain);
+        if (demand.topology().isRegion(domain)) {
             request.setDomainDisjoint(demand.rules().domain());
             for (String id : demand.spec().getExcludeDomainsList()) {
-                if (topology.findOwner(id) == plan.domain) {
+                if (demand.topology().findOwner(id) == domain) {
                     request.addExcludedDomains(id);
                 }
             }
         }
-        return new Shape(plan.addSides(request).build());
+        return request.build();
     }
 
     static LegCredit.Builder createCredit(PathRecord path, long legId) {

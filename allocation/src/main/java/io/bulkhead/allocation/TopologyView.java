@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,12 @@ public final class TopologyView {
 
     /** By directed link. Unreachable unless the link is usable and both its domains are available. */
     final int[] linkLatenciesUs;
+
+    /** By domain, and one more: the offset of its ports in an array that has the exits of all domains in sequence. */
+    final int[] portOffsets;
+
+    /** {@link #linkLatenciesUs} in the order of {@link #portOffsets}. */
+    final int[] exitLatenciesUs;
 
     /** The results of {@link #getDistancesUs}. */
     private final AtomicReferenceArray<int @Nullable []> distancesUs;
@@ -68,6 +75,11 @@ public final class TopologyView {
                     && isAvailable(topology.getToDomain(link));
             linkLatenciesUs[link] = isUsable ? topology.getLatencyUs(link) : Latency.UNREACHABLE;
         }
+        portOffsets = new int[topology.getDomainCount() + 1];
+        for (int domain = 0; domain < topology.getDomainCount(); domain++) {
+            portOffsets[domain + 1] = portOffsets[domain] + topology.exits[domain].length;
+        }
+        exitLatenciesUs = listByExit(link -> linkLatenciesUs[link]);
         distancesUs = new AtomicReferenceArray<>(topology.getDirectedLinkCount());
         optimisticView = Suppliers.memoize(this::createOptimisticView);
     }
@@ -180,17 +192,34 @@ public final class TopologyView {
                 : new TopologyView(topology, bestCosts, links);
     }
 
-    /** Returns the least latency from the near end of each directed link to the far end of {@code targetLink}. Read-only. */
+    /**
+     * Returns the least latency from the near end of each directed link to the far end of {@code targetLink}, in the order of
+     * {@link #portOffsets}. Read-only.
+     */
     int[] getDistancesUs(int targetLink) {
         int[] distances = distancesUs.get(targetLink);
         if (distances == null) {
             // Threads that race compute the same result, which is cheaper than making one wait.
             int[] reversedUs = computeDistancesUs(targetLink ^ 1, excludedDomains);
-            distances = new int[linkLatenciesUs.length];
-            Arrays.setAll(distances, link -> reversedUs[link ^ 1]);
+            distances = listByExit(link -> reversedUs[link ^ 1]);
             distancesUs.set(targetLink, distances);
         }
         return distances;
+    }
+
+    int getPortOffset(int directedLink) {
+        return portOffsets[topology.getFromDomain(directedLink)] + topology.exitIndexes[directedLink];
+    }
+
+    private int[] listByExit(IntUnaryOperator getValueOfLink) {
+        int[] values = new int[portOffsets[portOffsets.length - 1]];
+        int offset = 0;
+        for (int[] exits : topology.exits) {
+            for (int exit : exits) {
+                values[offset++] = getValueOfLink.applyAsInt(exit);
+            }
+        }
+        return values;
     }
 
     /** Runs {@link LinkSearch#computeDistancesUs} from the near end of {@code firstLink}, whatever the capacity. */

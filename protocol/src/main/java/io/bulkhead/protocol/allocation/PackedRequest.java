@@ -9,24 +9,16 @@ import io.bulkhead.protocol.Reserve;
  * create it, so that the controller's thread only compares bytes.
  */
 public final class PackedRequest {
-    /** A request without its bandwidth, targets and limits. */
-    public static final class Shape {
-        /** An encoded {@link Reserve} that has only the request. */
-        final ByteString bytes;
+    /** An encoded {@link Reserve} that has only the request, without its bandwidth, targets and limits. */
+    final ByteString shape;
 
-        public Shape(LegRequest request) {
-            bytes = Reserve.newBuilder().setRequest(request).build().toByteString();
-            // The hash is memoized.
-            int unused = bytes.hashCode();
-        }
-    }
-
-    final Shape shape;
     final int bandwidthKbps;
     final int[] budgetsUs;
 
     /** @param budgetsUs the target and the limit of each side */
-    public PackedRequest(Shape shape, int bandwidthKbps, int[] budgetsUs) {
+    PackedRequest(ByteString shape, int bandwidthKbps, int[] budgetsUs) {
+        // The hash is memoized.
+        int unused = shape.hashCode();
         this.shape = shape;
         this.bandwidthKbps = bandwidthKbps;
         this.budgetsUs = budgetsUs;
@@ -38,11 +30,14 @@ public final class PackedRequest {
             shape.setSides(
                     index, request.getSides(index).toBuilder().clearTargetUs().clearLimitUs());
         }
-        return new PackedRequest(new Shape(shape.build()), request.getBandwidthKbps(), listBudgetsUs(request));
+        return new PackedRequest(
+                Reserve.newBuilder().setRequest(shape).build().toByteString(),
+                request.getBandwidthKbps(),
+                listBudgetsUs(request));
     }
 
     public LegRequest unpackRequest() {
-        return unpackRequest(ReserveReader.parseTemplate(shape.bytes).getRequest(), bandwidthKbps, budgetsUs);
+        return unpackRequest(ReserveReader.parseTemplate(shape).getRequest(), bandwidthKbps, budgetsUs);
     }
 
     static LegRequest unpackRequest(LegRequest shape, int bandwidthKbps, int[] budgetsUs) {

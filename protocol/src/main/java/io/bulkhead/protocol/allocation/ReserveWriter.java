@@ -83,9 +83,9 @@ public final class ReserveWriter {
         }
     }
 
-    private int addTemplate(Header header, PackedRequest.Shape shape) {
+    private int addTemplate(Header header, ByteString shape) {
         // Two encoded messages in sequence are their merge.
-        ByteString template = shape.bytes.concat(header.optionBytes);
+        ByteString template = shape.concat(header.optionBytes);
         Integer index = templateIndexes.putIfAbsent(template, batch.getTemplatesCount());
         if (index != null) {
             return index;

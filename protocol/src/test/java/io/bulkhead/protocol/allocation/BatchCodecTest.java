@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.HeldLeg;
 import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.LegCredit;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.ReplyBatch;
 import io.bulkhead.protocol.Report;
@@ -12,11 +13,15 @@ import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveBatch;
 import io.bulkhead.protocol.SideRequest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchCodecTest {
     private static Reserve createReserve(int flowKey, int rank, int bandwidthKbps, int sideCount) {
@@ -55,6 +60,45 @@ class BatchCodecTest {
         assertThat(ReserveReader.listReserves(
                         Commands.newBuilder().setReserves(batch).build()))
                 .isEqualTo(reserves);
+    }
+
+    /** The larger counts need two and three bytes for a length. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 15, 16, 40, 5_000})
+    void shapeWriterEncodesWhatTheGeneratedBuilderDoes(int valueCount) {
+        int[] values =
+                IntStream.range(0, valueCount).map(index -> index * 0x3456789).toArray();
+        List<Integer> valueList = Arrays.stream(values).boxed().toList();
+        LegRequest fields = LegRequest.newBuilder()
+                .addGroupLegIds(7)
+                .addExcludedDomains("grid-01")
+                .build();
+        LegRequest.Builder expected = fields.toBuilder()
+                .setBandwidthKbps(64)
+                .setKeepsReservations(true)
+                .addSides(SideRequest.newBuilder()
+                        .addAllTerminals(valueList)
+                        .addAllAvoidedSrlgs(valueList)
+                        .setTargetUs(1)
+                        .setLimitUs(2));
+        ShapeWriter shape = ShapeWriter.beginShape();
+        shape.addSide(values, values);
+        shape.setFlag(LegRequest.NODE_DISJOINT_FIELD_NUMBER, false);
+        for (long value : values) {
+            shape.addFixedLegId(value * 31);
+            expected.addFixedLegIds(value * 31);
+        }
+        for (int value : values) {
+            shape.addCredit(-7L * value, value, value < 0);
+            expected.addCredits(LegCredit.newBuilder()
+                    .setLegId(-7L * value)
+                    .setBandwidthKbps(value)
+                    .setFirstLeg(value < 0));
+        }
+        shape.setFlag(LegRequest.KEEPS_RESERVATIONS_FIELD_NUMBER, true);
+        shape.addFields(fields);
+
+        assertThat(shape.buildRequest(64, new int[] {1, 2}).unpackRequest()).isEqualTo(expected.build());
     }
 
     @Test
