@@ -226,6 +226,9 @@ public final class ReportHandler {
 
     /** Each label costs time in proportion to its route's paths. A child's word counts only for routes that cross it. */
     private void forEachRoute(Child child, List<Integer> labels, Consumer<Route> handler) {
+        if (labels.isEmpty()) {
+            return;
+        }
         labels.stream()
                 .distinct()
                 .map(routes::findRoute)

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.child;
 
+import com.google.protobuf.MessageLite;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Commands;
@@ -78,6 +79,12 @@ public final class Session {
         lastAppliedNs = welcomedNs;
         heardNs = nowNs;
         repliedNs = nowNs;
+    }
+
+    /** Sending a Commands needs the size of each item, which costs a cache miss by then. Returns {@code item}. */
+    public static <M extends MessageLite> M memoizeSize(M item) {
+        int unused = item.getSerializedSize();
+        return item;
     }
 
     /** Returns the Commands that the end of this step sends. */

@@ -273,8 +273,14 @@ final class LossMeter {
 
     /** Returns whether two observers have answered, and each one that has, at least {@code readingCount} times. */
     boolean hasReadings(int readingCount) {
-        return readings.stream().filter(history -> !history.isEmpty()).count() >= 2
-                && readings.stream().allMatch(history -> history.isEmpty() || history.size() >= readingCount);
+        int observerCount = 0;
+        for (List<Reading> history : readings) {
+            if (!history.isEmpty() && history.size() < readingCount) {
+                return false;
+            }
+            observerCount += history.isEmpty() ? 0 : 1;
+        }
+        return observerCount >= 2;
     }
 
     /** Returns whether each pair of observers that have answered has given an upper and a lower bound. */

@@ -2,11 +2,13 @@ package io.bulkhead.controller.parent.detection;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Arrays;
 
 /** Maps the counters that a child reports to the observers of a route, which {@link Loss} defines. */
@@ -19,19 +21,48 @@ final class Observers {
         void accept(int routeLabel, int exit, long packetCount);
     }
 
+    /** As {@link CounterConsumer}, with what the caller keeps for the route in place of its label. */
+    interface SelectedCounterConsumer<T> {
+        void accept(T route, int exit, long packetCount);
+    }
+
     private Observers() {}
 
     /** Skips counters at ports that are not {@code domain}'s own. */
     static void forEachCounter(
             BoundaryTopology topology, int domain, RouteCounters counters, CounterConsumer consumer) {
-        int count = Ints.min(counters.getRouteLabelsCount(), counters.getPortsCount(), counters.getPacketCountsCount());
+        int count = countCounters(counters);
         for (int index = 0; index < count; index++) {
             int exit = topology.findExit(domain, counters.getPorts(index));
             if (exit >= 0) {
-                long packetCount = Longs.constrainToRange(counters.getPacketCounts(index), 0, MAX_COUNT);
-                consumer.accept(counters.getRouteLabels(index), exit, packetCount);
+                consumer.accept(counters.getRouteLabels(index), exit, getPacketCount(counters, index));
             }
         }
+    }
+
+    /** As {@link #forEachCounter}, for the few counters whose labels are keys of {@code routesByLabel}. */
+    static <T> void forEachSelectedCounter(
+            BoundaryTopology topology,
+            int domain,
+            RouteCounters counters,
+            Int2ObjectMap<T> routesByLabel,
+            SelectedCounterConsumer<T> consumer) {
+        int count = routesByLabel.isEmpty() ? 0 : countCounters(counters);
+        for (int index = 0; index < count; index++) {
+            T route = routesByLabel.get(counters.getRouteLabels(index));
+            int exit = route == null ? -1 : topology.findExit(domain, counters.getPorts(index));
+            if (route != null && exit >= 0) {
+                consumer.accept(route, exit, getPacketCount(counters, index));
+            }
+        }
+    }
+
+    private static int countCounters(RouteCounters counters) {
+        return Ints.min(counters.getRouteLabelsCount(), counters.getPortsCount(), counters.getPacketCountsCount());
+    }
+
+    private static long getPacketCount(RouteCounters counters, int index) {
+        return Longs.constrainToRange(counters.getPacketCounts(index), 0, MAX_COUNT);
     }
 
     /**
@@ -39,8 +70,10 @@ final class Observers {
      * no session or is not trusted.
      */
     static int[] listQueueingDomains(Children children, Route route, int fromIndex, int toIndex) {
-        boolean mayCountLate = children.getChild(route.domains[toIndex]).getMembers().stream()
-                .anyMatch(member -> member.getStatus().getState() != TrustState.HEALTHY);
+        Child observer = children.getChild(route.domains[toIndex]);
+        boolean mayCountLate = observer.isRegion
+                && observer.getMembers().stream()
+                        .anyMatch(member -> member.getStatus().getState() != TrustState.HEALTHY);
         return Arrays.copyOfRange(route.domains, fromIndex, mayCountLate ? toIndex + 1 : toIndex);
     }
 

@@ -16,6 +16,7 @@ import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -102,7 +103,10 @@ final class RouteChecks {
     private final FailureHandler failures;
     private final LossAttribution attribution;
     private final Int2ObjectMap<RouteCheck> checksByLabel = new Int2ObjectLinkedOpenHashMap<>();
-    private final Int2ObjectMap<RouteCheck> measuringByLabel = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** Nearly every lookup for a sweep's counter misses, which is fastest in a sparse table. */
+    private final Int2ObjectMap<RouteCheck> measuringByLabel = new Int2ObjectOpenHashMap<>(0, Sentinels.LOAD_FACTOR);
+
     private final Int2ObjectMap<LossyRoute> lossyRoutesByLabel = new Int2ObjectLinkedOpenHashMap<>();
 
     private final CheckQuota quota = new CheckQuota();
@@ -199,16 +203,13 @@ final class RouteChecks {
     }
 
     void onCounters(Child child, RouteCounters counters, long asOfNs, long nowNs) {
-        if (measuringByLabel.isEmpty()) {
-            return;
-        }
         long requestedNs = rounds.getStartNs(counters.getRound());
-        Observers.forEachCounter(topology, child.number, counters, (label, exit, packetCount) -> {
-            RouteCheck check = measuringByLabel.get(label);
-            if (check != null && check.addCount(exit, packetCount, requestedNs, asOfNs, nowNs) && !check.isActive()) {
-                answeredChecks.add(check);
-            }
-        });
+        Observers.forEachSelectedCounter(
+                topology, child.number, counters, measuringByLabel, (check, exit, packetCount) -> {
+                    if (check.addCount(exit, packetCount, requestedNs, asOfNs, nowNs) && !check.isActive()) {
+                        answeredChecks.add(check);
+                    }
+                });
     }
 
     /** A transit domain sees the nonce too, but cannot vouch for the rest of the route. */

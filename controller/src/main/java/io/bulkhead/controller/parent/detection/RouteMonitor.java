@@ -304,8 +304,7 @@ public final class RouteMonitor implements RouteTable.Listener {
         }
         pollSentinels(nowNs);
         // Their counters show where the probes stop.
-        unverifiedRoutes.removeIf(
-                route -> (route.isVerified() && !route.isProbeAwaited()) || routes.findRoute(route.label) == null);
+        unverifiedRoutes.removeIf(route -> (route.isVerified() && !route.isProbeAwaited()) || route.isRemoved());
         for (Route route : unverifiedRoutes) {
             if (route.links.length > 0 && !network.canSendFrames(route.links[0])) {
                 exitUnavailableTimesNs[route.links[0]] = nowNs;

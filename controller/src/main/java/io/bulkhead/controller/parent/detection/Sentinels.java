@@ -15,7 +15,7 @@ final class Sentinels {
     private static final int ROUTES_PER_DOMAIN = 2;
 
     /** Nearly every lookup misses. */
-    private static final float LOAD_FACTOR = 0.125f;
+    static final float LOAD_FACTOR = 0.125f;
 
     private final BoundaryTopology topology;
     private final CounterRounds rounds;
@@ -50,12 +50,12 @@ final class Sentinels {
     }
 
     void screenCounters(CounterAnalysis.ChildCounters child) {
-        Observers.forEachCounter(topology, child.domain(), child.counters(), (label, exit, packetCount) -> {
-            CounterScreen screen = screensByLabel.get(label);
-            int observerIndex = screen == null ? -1 : screen.findObserverIndex(exit);
-            if (screen != null && observerIndex >= 0) {
-                screen.addCount(observerIndex, packetCount, child, listener);
-            }
-        });
+        Observers.forEachSelectedCounter(
+                topology, child.domain(), child.counters(), screensByLabel, (screen, exit, packetCount) -> {
+                    int observerIndex = screen.findObserverIndex(exit);
+                    if (observerIndex >= 0) {
+                        screen.addCount(observerIndex, packetCount, child, listener);
+                    }
+                });
     }
 }

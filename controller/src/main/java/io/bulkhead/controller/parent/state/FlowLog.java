@@ -9,7 +9,6 @@ import io.bulkhead.protocol.FlowAnnotation;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
@@ -26,6 +25,10 @@ public final class FlowLog {
     private static final int RECORDS_PER_TASK = 512;
 
     private record ReplacedRevision(FlowRecord record, int sourceDomain) {}
+
+    /** What a record's write needs of its flow, which has left the cache when the record is built. */
+    private record FlowWrite(
+            long key, int sourceDomain, boolean isPurged, boolean isPublished, boolean needsHistoryEntry) {}
 
     private final Environment environment;
     private final FlowTable flows;
@@ -185,46 +188,47 @@ public final class FlowLog {
         }
         replacedRevisions.clear();
         openOffers = null;
-        BitSet publishedIndexes = issueSequences(nowMs);
+        List<FlowWrite> writes = new ArrayList<>(dirtyFlows.size());
+        for (Flow flow : dirtyFlows) {
+            writes.add(beginWrite(flow, nowMs));
+        }
         List<FlowRecord> records = ForkedLists.mapItems(
                 environment,
                 dirtyFlows,
                 RECORDS_PER_TASK,
                 flow -> flow.isPurged ? FlowRecord.getDefaultInstance() : FlowRecords.toRecord(flow));
+        dirtyFlows.clear();
         List<FlowRecord> published = new ArrayList<>();
-        for (int index = 0; index < dirtyFlows.size(); index++) {
-            Flow flow = dirtyFlows.get(index);
+        for (int index = 0; index < writes.size(); index++) {
+            FlowWrite write = writes.get(index);
             FlowRecord record = records.get(index);
-            flow.isDirty = false;
-            if (flow.isPurged) {
-                batch.delete(LogBatch.FLOW_TABLE, flow.key);
+            if (write.isPurged()) {
+                batch.delete(LogBatch.FLOW_TABLE, write.key());
                 continue;
             }
-            batch.put(LogBatch.FLOW_TABLE, flow.key, record);
-            if (publishedIndexes.get(index)) {
+            batch.put(LogBatch.FLOW_TABLE, write.key(), record);
+            if (write.isPublished()) {
                 published.add(record);
-                if (flow.needsHistoryEntry) {
-                    flow.needsHistoryEntry = false;
-                    onHistoryEntry.accept(record, flow.source.getDomain());
-                }
+            }
+            if (write.needsHistoryEntry()) {
+                onHistoryEntry.accept(record, write.sourceDomain());
             }
         }
-        dirtyFlows.clear();
         return published;
     }
 
-    /** Returns the indexes of the dirty flows whose records clients will see. */
-    private BitSet issueSequences(long nowMs) {
-        BitSet indexes = new BitSet();
-        for (int index = 0; index < dirtyFlows.size(); index++) {
-            Flow flow = dirtyFlows.get(index);
-            if (flow.isUnpublished && flow.isVisible() && !flow.isPurged) {
-                indexes.set(index);
-                flow.isUnpublished = false;
-                flow.sequence = counters.issueSequence();
-                flow.changedAtMs = nowMs;
-            }
+    /** Marks {@code flow} as logged, and issues its sequence if clients will see the record. */
+    private FlowWrite beginWrite(Flow flow, long nowMs) {
+        boolean isPublished = flow.isUnpublished && flow.isVisible() && !flow.isPurged;
+        FlowWrite write = new FlowWrite(
+                flow.key, flow.source.getDomain(), flow.isPurged, isPublished, isPublished && flow.needsHistoryEntry);
+        flow.isDirty = false;
+        if (isPublished) {
+            flow.isUnpublished = false;
+            flow.needsHistoryEntry = false;
+            flow.sequence = counters.issueSequence();
+            flow.changedAtMs = nowMs;
         }
-        return indexes;
+        return write;
     }
 }

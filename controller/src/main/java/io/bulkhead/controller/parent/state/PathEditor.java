@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.state;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.ObjectArrays;
 import io.bulkhead.model.MeterLimit;
 import io.bulkhead.model.PathPolicy;
 import io.bulkhead.model.QueueClasses;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -118,9 +120,11 @@ public final class PathEditor {
     private Path holdPath(Path path) {
         reservations.reservePath(path);
         List<Path> held = path.direction.heldPaths;
-        Path[] extended = held.toArray(new Path[held.size() + 1]);
-        extended[held.size()] = path;
-        path.direction.heldPaths = List.of(extended);
+        path.direction.heldPaths = switch (held.size()) {
+            case 0 -> List.of(path);
+            case 1 -> List.of(held.get(0), path);
+            default -> List.of(ObjectArrays.concat(held.toArray(new Path[0]), path));
+        };
         return path;
     }
 
@@ -128,6 +132,7 @@ public final class PathEditor {
         return switch (paths.size()) {
             case 1 -> List.of();
             case 2 -> List.of(paths.get(paths.get(0) == omitted ? 1 : 0));
+            case 3 -> List.of(paths.get(paths.get(0) == omitted ? 1 : 0), paths.get(paths.get(2) == omitted ? 1 : 2));
             default -> List.of(paths.stream().filter(path -> path != omitted).toArray(Path[]::new));
         };
     }
@@ -410,10 +415,10 @@ public final class PathEditor {
         namedFailedRoutes.removeIf(this::releaseUnnamedRoute);
     }
 
-    /** Returns, once, the routes whose hops have changed. */
-    public List<Route> takeChangedRoutes() {
+    /** Passes {@code consumer}, once, each route whose hops have changed. */
+    public void drainChangedRoutes(Consumer<Route> consumer) {
         reservations.markOverbookedRoutes();
-        return routes.takeDirtyRoutes();
+        routes.drainDirtyRoutes(consumer);
     }
 
     private static void leaveState(Path path, PathState next) {

@@ -23,7 +23,10 @@ public final class PinnedPaths {
     /** Pins the live paths of {@code flow}, if they are a new placement. */
     static void recordPlacement(Flow flow) {
         if (!flow.isPinned() || flow != flow.owner) {
-            flow.pinnedPaths = List.of();
+            // A store of a reference costs a cache miss in the collector's card table.
+            if (!flow.pinnedPaths.isEmpty()) {
+                flow.pinnedPaths = List.of();
+            }
         } else if (!flow.livePaths.isEmpty()
                 && (!flow.isDiverse()
                         || flow.livePaths.stream()

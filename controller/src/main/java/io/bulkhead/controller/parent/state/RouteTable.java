@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.state;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that have hops. Equal routes are shared among paths. */
@@ -24,8 +26,6 @@ public final class RouteTable {
         default void onRouteAdded(Route route) {}
 
         default void onRouteRemoved(Route route) {}
-
-        default void onRateChanged(Route route) {}
 
         default void onImpairmentChanged(Route route) {}
 
@@ -43,6 +43,8 @@ public final class RouteTable {
 
         default void onRouteThawed(Route route) {}
     }
+
+    private static final int PREFETCHED_ROUTE_COUNT = 32;
 
     private final List<Listener> listeners = new ArrayList<>();
     private final BoundaryTopology topology;
@@ -185,7 +187,9 @@ public final class RouteTable {
         if (route.isDormant) {
             route.isDormant = false;
             dormantRoutes.remove(route.label);
-            listeners.forEach(listener -> listener.onRouteAdded(route));
+            for (Listener listener : listeners) {
+                listener.onRouteAdded(route);
+            }
             routesByLabel.put(route.label, route);
             routesByLink.add(route);
             if (route.links.length == 0) {
@@ -248,7 +252,9 @@ public final class RouteTable {
             dormantRoutes.remove(route.label);
             return;
         }
-        listeners.forEach(listener -> listener.onRouteRemoved(route));
+        for (Listener listener : listeners) {
+            listener.onRouteRemoved(route);
+        }
         routesByLabel.remove(route.label);
         routesByLink.onRemoved(route);
         if (route.links.length == 0) {
@@ -268,14 +274,16 @@ public final class RouteTable {
         dirtyRoutes.remove(route);
     }
 
-    List<Route> takeDirtyRoutes() {
-        List<Route> taken = dirtyRoutes;
+    void drainDirtyRoutes(Consumer<Route> consumer) {
+        List<Route> drained = dirtyRoutes;
         dirtyRoutes = new ArrayList<>();
-        for (Route route : taken) {
-            route.isDirty = false;
-            listeners.forEach(listener -> listener.onRateChanged(route));
+        for (List<Route> partition : Lists.partition(drained, PREFETCHED_ROUTE_COUNT)) {
+            // The cache misses of this short loop overlap.
+            for (Route route : partition) {
+                route.isDirty = false;
+            }
+            partition.forEach(consumer);
         }
-        return taken;
     }
 
     private int findFreeLabel() {

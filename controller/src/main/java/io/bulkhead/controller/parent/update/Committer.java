@@ -128,7 +128,7 @@ final class Committer {
 
     /** If the session ends first, the next Hello shows that the commit never arrived. */
     private Runnable createSender(Flow direction, Ingress.Builder builder) {
-        Ingress ingress = builder.build();
+        Ingress ingress = Session.memoizeSize(builder.build());
         Child source = context.children.getSource(direction);
         Session session = source.getSession();
         return () -> {

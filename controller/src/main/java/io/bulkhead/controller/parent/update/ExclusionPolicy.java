@@ -41,17 +41,21 @@ final class ExclusionPolicy {
     private record Level(BitSet domains, boolean avoidsSuspectLinks) {}
 
     /** Of nearly every flow of a storm. */
-    private static final Level ONLY_LEVEL = new Level(NO_DOMAINS, true);
+    private static final List<Level> ONLY_LEVELS = List.of(new Level(NO_DOMAINS, true));
+
+    private static final BitSet NO_LINKS = new BitSet(0);
 
     /** It excludes a domain or link on evidence that will expire. */
     final boolean isTemporary;
 
     private final BoundaryTopology topology;
     private final LinkFaults linkFaults;
-    private final BitSet excludedDomains;
-    private final BitSet excludedLinks = new BitSet(0);
+
+    // These sets may be shared among updates, so none is changed after the constructor.
+    private BitSet excludedDomains;
+    private BitSet excludedLinks = NO_LINKS;
     /** The links before the observers of the flow's losses. */
-    private final BitSet suspectLinks = new BitSet(0);
+    private final BitSet suspectLinks;
 
     private final BitSet lastResorts;
 
@@ -60,9 +64,9 @@ final class ExclusionPolicy {
     private final BitSet commonExclusions;
 
     /** The last resorts that a search avoids only at some of their ports, and those ports. */
-    private final Map<Integer, BitSet> suspectPortsByRegion = new TreeMap<>();
+    private final Map<Integer, BitSet> suspectPortsByRegion;
 
-    private final List<Level> levels = new ArrayList<>(1);
+    private final List<Level> levels;
 
     /** The last resorts with about the highest penalty and fault score. A domain that caused every failure is one of them. */
     private final int[] suspects;
@@ -82,18 +86,24 @@ final class ExclusionPolicy {
         linkFaults = trust.getLinkFaults();
         commonExclusions = trust.getExcludedLeaves();
         commonLastResorts = trust.getLastResortLeaves();
-        excludedDomains =
-                (BitSet) parent.network().addDrainedDomains(commonExclusions).clone();
-        lastResorts = (BitSet) commonLastResorts.clone();
+        excludedDomains = parent.network().addDrainedDomains(commonExclusions);
         FailureHistory history = FailureHistory.refreshHistory(parent, scores, flow, nowNs);
-        if (history == null && lastResorts.isEmpty() && !topology.hasRegions() && !hasImpairedPath(flow)) {
+        if (history == null && commonLastResorts.isEmpty() && !topology.hasRegions() && !hasImpairedPath(flow)) {
             isTemporary = false;
             suspects = IntArrays.EMPTY_ARRAY;
             faults = suspects;
             suspectLevelCount = 1;
-            levels.add(ONLY_LEVEL);
+            lastResorts = NO_DOMAINS;
+            suspectLinks = NO_LINKS;
+            suspectPortsByRegion = Map.of();
+            levels = ONLY_LEVELS;
             return;
         }
+        excludedDomains = (BitSet) excludedDomains.clone();
+        lastResorts = (BitSet) commonLastResorts.clone();
+        suspectLinks = new BitSet(0);
+        suspectPortsByRegion = new TreeMap<>();
+        levels = new ArrayList<>(1);
         boolean hasExclusions =
                 history != null && history.addAvoided(topology, excludedDomains, lastResorts, suspectLinks);
         lastResorts.stream()
@@ -239,10 +249,12 @@ final class ExclusionPolicy {
     }
 
     void excludeLink(int link) {
+        excludedLinks = (BitSet) excludedLinks.clone();
         excludedLinks.set(link);
     }
 
     void excludeDomain(int domain) {
+        excludedDomains = (BitSet) excludedDomains.clone();
         excludedDomains.set(domain);
     }
 

@@ -84,7 +84,7 @@ final class Prefetcher {
             for (List<Path> partition : Lists.partition(paths, PARTITION_SIZE)) {
                 for (int index = 0; index < partition.size(); index++) {
                     prefetcher.flows[index] = partition.get(index).flow;
-                    prefetcher.checksum += partition.get(index).getRecord().getLatencyUs();
+                    prefetcher.checksum += partition.get(index).getRecord().getSharedSrlgsCount();
                 }
                 prefetcher.loadFlows(partition.size());
             }

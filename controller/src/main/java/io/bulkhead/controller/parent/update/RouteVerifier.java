@@ -73,7 +73,8 @@ public final class RouteVerifier<T> {
     private void sendProbe(Verification<T> verification, long nowNs) {
         Session session = parent.children().findSession(verification.route.getSourceDomain());
         if (session != null) {
-            session.getOutbox().addProbes(verification.route.issueProbe(verification.nonce, nowNs));
+            session.getOutbox()
+                    .addProbes(Session.memoizeSize(verification.route.issueProbe(verification.nonce, nowNs)));
         }
         verification.lastProbeNs = nowNs;
         verification.nextProbeNs = nowNs + (FIRST_PROBE_INTERVAL_NS << Math.min(verification.probeCount++, 2));
