@@ -48,7 +48,7 @@ enum AccessTable {
 
     /** A replica retains the value of each write, and the bytes are far smaller than the decoded message. */
     Write createEncodedWrite(long key, ByteString value) {
-        return createWrite(key, new EncodedMessage(value));
+        return createWrite(key, new EncodedMessage(() -> value));
     }
 
     /** Returns the value under key 0, or the default instance. */

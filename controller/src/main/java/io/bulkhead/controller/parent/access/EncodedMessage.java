@@ -7,31 +7,33 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.io.IOException;
+import java.util.function.Supplier;
 
 /** The bytes of a message, for a write to the log. Its fields are unknown, like those of a parsed {@link Empty}. */
 final class EncodedMessage extends AbstractMessageLite<EncodedMessage, EncodedMessage.NoBuilder> {
     /** The base class requires a builder type. */
     abstract static class NoBuilder extends AbstractMessageLite.Builder<EncodedMessage, NoBuilder> {}
 
-    private final ByteString bytes;
+    private final Supplier<ByteString> bytes;
 
-    EncodedMessage(ByteString bytes) {
+    /** @param bytes returns the same value at each call, on any thread */
+    EncodedMessage(Supplier<ByteString> bytes) {
         this.bytes = bytes;
     }
 
     @Override
     public void writeTo(CodedOutputStream output) throws IOException {
-        output.writeRawBytes(bytes);
+        output.writeRawBytes(bytes.get());
     }
 
     @Override
     public int getSerializedSize() {
-        return bytes.size();
+        return bytes.get().size();
     }
 
     @Override
     public ByteString toByteString() {
-        return bytes;
+        return bytes.get();
     }
 
     @Override

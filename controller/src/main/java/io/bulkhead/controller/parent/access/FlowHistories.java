@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.access;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The latest changes of each flow. While the controller is busy they are only appended to a logged queue, and merged into
@@ -43,6 +45,19 @@ final class FlowHistories {
 
     /** Decoded, a change takes ten times the memory. */
     private record EncodedChanges(ByteString bytes, LongList historyKeys) {
+        static EncodedChanges encodeChanges(List<Change> changes) {
+            return new EncodedChanges(
+                    FlowHistoryChanges.newBuilder()
+                            .addAllChanges(changes)
+                            .build()
+                            .toByteString(),
+                    changes);
+        }
+
+        EncodedChanges(ByteString bytes, List<Change> changes) {
+            this(bytes, LongList.of(changes.stream().mapToLong(Change::getKey).toArray()));
+        }
+
         List<Change> decodeChanges() {
             return AccessTable.HISTORY_CHANGES
                     .parseValue(FlowHistoryChanges.parser(), bytes)
@@ -50,10 +65,16 @@ final class FlowHistories {
         }
     }
 
+    /** One write of the queue. The first thread that needs its changes encodes them. */
+    private record QueueEntry(int changeCount, Supplier<EncodedChanges> changes) {}
+
     private final Consumer<Write> writer;
     private final Long2ObjectMap<ByteString> histories;
-    private final NavigableMap<Long, EncodedChanges> queue = new TreeMap<>();
-    private final List<Change> newChanges = new ArrayList<>();
+    private final NavigableMap<Long, QueueEntry> queue = new TreeMap<>();
+
+    /** Each reads only immutable records, so any thread may call it. */
+    private List<Supplier<List<Change>>> newChanges = new ArrayList<>();
+
     private int maxQueueLength = MAX_QUEUE_LENGTH;
     private int queueLength;
     private long lastQueueKey;
@@ -61,14 +82,14 @@ final class FlowHistories {
     FlowHistories(StoreContents contents, Consumer<Write> writer) {
         this.writer = writer;
         histories = new Long2ObjectOpenHashMap<>(AccessTable.HISTORIES.getEntries(contents));
-        AccessTable.HISTORY_CHANGES
-                .getEntries(contents)
-                .forEach((key, bytes) -> queueChanges(
-                        key,
-                        bytes,
-                        AccessTable.HISTORY_CHANGES
-                                .parseValue(FlowHistoryChanges.parser(), bytes)
-                                .getChangesList()));
+        AccessTable.HISTORY_CHANGES.getEntries(contents).forEach((key, bytes) -> {
+            EncodedChanges stored = new EncodedChanges(
+                    bytes,
+                    AccessTable.HISTORY_CHANGES
+                            .parseValue(FlowHistoryChanges.parser(), bytes)
+                            .getChangesList());
+            queueChanges(key, new QueueEntry(stored.historyKeys().size(), () -> stored));
+        });
     }
 
     void scaleLimit(int maxFlowCount) {
@@ -76,12 +97,12 @@ final class FlowHistories {
     }
 
     void addChange(FlowRecord flow, int sourceDomain) {
-        newChanges.add(
-                createChange(flow).setEntry(createEntry(flow, sourceDomain)).build());
+        newChanges.add(() -> List.of(
+                createChange(flow).setEntry(createEntry(flow, sourceDomain)).build()));
     }
 
     void removeHistory(FlowRecord flow) {
-        newChanges.add(createChange(flow).build());
+        newChanges.add(() -> List.of(createChange(flow).build()));
     }
 
     private static Change.Builder createChange(FlowRecord flow) {
@@ -92,35 +113,38 @@ final class FlowHistories {
     void writeQueuedChanges(boolean isBusy) {
         int mergeCount = Math.max(queueLength - maxQueueLength, isBusy ? 0 : ENTRIES_PER_STEP);
         while (mergeCount > 0 && !queue.isEmpty()) {
-            Map.Entry<Long, EncodedChanges> oldest = queue.pollFirstEntry();
-            oldest.getValue().decodeChanges().forEach(this::mergeChange);
+            Map.Entry<Long, QueueEntry> oldest = queue.pollFirstEntry();
+            oldest.getValue().changes().get().decodeChanges().forEach(this::mergeChange);
             writer.accept(AccessTable.HISTORY_CHANGES.createWrite(oldest.getKey(), null));
-            queueLength -= oldest.getValue().historyKeys().size();
-            mergeCount -= oldest.getValue().historyKeys().size();
+            queueLength -= oldest.getValue().changeCount();
+            mergeCount -= oldest.getValue().changeCount();
         }
         // A positive count implies an empty queue.
         if (newChanges.size() <= mergeCount) {
-            newChanges.forEach(this::mergeChange);
+            buildChanges(newChanges).forEach(this::mergeChange);
         } else {
-            for (List<Change> part : Lists.partition(newChanges, ENTRIES_PER_STEP)) {
-                ByteString bytes = FlowHistoryChanges.newBuilder()
-                        .addAllChanges(part)
-                        .build()
-                        .toByteString();
-                queueChanges(lastQueueKey + 1, bytes, part);
-                writer.accept(AccessTable.HISTORY_CHANGES.createEncodedWrite(lastQueueKey, bytes));
-            }
+            Lists.partition(newChanges, ENTRIES_PER_STEP).forEach(this::queueNewChanges);
         }
-        newChanges.clear();
+        newChanges = new ArrayList<>();
     }
 
-    private void queueChanges(long key, ByteString bytes, List<Change> changes) {
-        queue.put(
-                key,
-                new EncodedChanges(
-                        bytes,
-                        LongList.of(changes.stream().mapToLong(Change::getKey).toArray())));
-        queueLength += changes.size();
+    /** The thread that encodes the log builds them, so a storm's histories cost the controller's thread nearly nothing. */
+    private void queueNewChanges(List<Supplier<List<Change>>> part) {
+        Supplier<EncodedChanges> encoded = Suppliers.memoize(() -> EncodedChanges.encodeChanges(buildChanges(part)));
+        queueChanges(lastQueueKey + 1, new QueueEntry(part.size(), encoded));
+        writer.accept(AccessTable.HISTORY_CHANGES.createWrite(
+                lastQueueKey, new EncodedMessage(() -> encoded.get().bytes())));
+    }
+
+    private static List<Change> buildChanges(List<Supplier<List<Change>>> suppliers) {
+        List<Change> changes = new ArrayList<>(suppliers.size());
+        suppliers.forEach(supplier -> changes.addAll(supplier.get()));
+        return changes;
+    }
+
+    private void queueChanges(long key, QueueEntry entry) {
+        queue.put(key, entry);
+        queueLength += entry.changeCount();
         lastQueueKey = Math.max(lastQueueKey, key);
     }
 
@@ -142,9 +166,11 @@ final class FlowHistories {
         for (Change change : Iterables.concat(
                 Iterables.concat(Iterables.transform(
                         Iterables.filter(
-                                queue.values(), changes -> changes.historyKeys().contains(key)),
+                                Iterables.transform(
+                                        queue.values(), entry -> entry.changes().get()),
+                                changes -> changes.historyKeys().contains(key)),
                         EncodedChanges::decodeChanges)),
-                newChanges)) {
+                buildChanges(newChanges))) {
             if (change.getKey() == key) {
                 history = change.hasEntry() ? appendEntry(history, change.getEntry()) : ByteString.EMPTY;
             }
