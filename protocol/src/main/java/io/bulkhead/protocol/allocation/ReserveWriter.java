@@ -14,6 +14,9 @@ public final class ReserveWriter {
     private final Map<ByteString, Integer> templateIndexes = new HashMap<>();
     private long lastRequestId;
 
+    /** Of the requests that are packed. */
+    private ReserveBatch packed = ReserveBatch.getDefaultInstance();
+
     // The requests that no packing task has taken.
     private List<Header> headers = new ArrayList<>();
     private List<PackedRequest> requests = new ArrayList<>();
@@ -63,12 +66,17 @@ public final class ReserveWriter {
             for (int index = 0; index < takenRequests.size(); index++) {
                 packRequest(takenHeaders.get(index), takenRequests.get(index));
             }
+            if (!takenRequests.isEmpty()) {
+                packed = batch.build();
+                // The size is memoized, while the templates are in this core's cache.
+                int unused = packed.getSerializedSize();
+            }
         };
     }
 
     public ReserveBatch buildBatch() {
         createPackingTask().run();
-        return batch.build();
+        return packed;
     }
 
     private void packRequest(Header header, PackedRequest request) {
