@@ -131,8 +131,8 @@ public final class ReportHandler {
                 engine.onIngressFenced(flow);
             }
         }
+        engine.onProbesReceived(child.number, report);
         for (int index = 0; index < report.getReceivedProbesCount(); index++) {
-            engine.onProbeReceived(child.number, report.getReceivedProbes(index));
             if (index < report.getProbeTimesNsCount()) {
                 auditor.onMarkerReceived(
                         child,

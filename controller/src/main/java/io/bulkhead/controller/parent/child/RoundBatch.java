@@ -62,6 +62,9 @@ public final class RoundBatch {
     }
 
     int findOutstanding(int round, IntPredicate predicate) {
+        if (outstandingCounts.getInt(round) == 0) {
+            return -1;
+        }
         for (int slot = firstSlots.getInt(round); slot < firstSlots.getInt(round + 1); slot++) {
             if (answers.get(slot) == null && predicate.test(domains.getInt(slot))) {
                 return domains.getInt(slot);

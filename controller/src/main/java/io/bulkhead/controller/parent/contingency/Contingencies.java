@@ -116,9 +116,7 @@ public final class Contingencies {
                     .forEach(plan -> handlePlanReport(child, plan, planReport, nowNs));
         }
         for (Plan plan : report.getReceivedProbesCount() == 0 ? List.<Plan>of() : plans.getPlans()) {
-            for (int index = 0; plan.demands.verifier.hasRoutes() && index < report.getReceivedProbesCount(); index++) {
-                plan.demands.verifier.onProbeReceived(child.number, report.getReceivedProbes(index));
-            }
+            plan.demands.verifier.onProbesReceived(child.number, report);
         }
     }
 

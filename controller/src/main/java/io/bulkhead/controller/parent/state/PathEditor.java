@@ -10,6 +10,7 @@ import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Measurement;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -40,8 +41,10 @@ public final class PathEditor {
     /** Failed routes that an unanswered commit names. */
     private final List<Route> namedFailedRoutes = new ArrayList<>();
 
-    /** In no particular order. {@link Flow#committingIndex} is each one's index. */
-    private final List<Flow> committingFlows = new ArrayList<>();
+    /** {@link Flow#committingIndex} is each one's index. Moving another flow to a freed index would cost a cache miss. */
+    private final List<@Nullable Flow> committingFlows = new ArrayList<>();
+
+    private final IntArrayList freeCommittingIndexes = new IntArrayList();
 
     public PathEditor(
             RouteTable routes,
@@ -398,7 +401,7 @@ public final class PathEditor {
     public IntSet collectOfferedLabels() {
         IntSet labels = new IntOpenHashSet();
         for (Flow direction : committingFlows) {
-            for (Path path : direction.heldPaths) {
+            for (Path path : direction == null ? List.<Path>of() : direction.heldPaths) {
                 if (path.getState() == PathState.OFFERED && path.route != null) {
                     labels.add(path.route.label);
                 }
@@ -437,13 +440,19 @@ public final class PathEditor {
                 direction.ingressState,
                 next);
         if (next == IngressState.COMMITTING && !direction.isAwaitingIngress()) {
-            direction.committingIndex = committingFlows.size();
-            committingFlows.add(direction);
+            if (freeCommittingIndexes.isEmpty()) {
+                direction.committingIndex = committingFlows.size();
+                committingFlows.add(direction);
+            } else {
+                direction.committingIndex = freeCommittingIndexes.popInt();
+                committingFlows.set(direction.committingIndex, direction);
+            }
         } else if (next != IngressState.COMMITTING && direction.isAwaitingIngress()) {
-            Flow last = committingFlows.remove(committingFlows.size() - 1);
-            if (last != direction) {
-                last.committingIndex = direction.committingIndex;
-                committingFlows.set(last.committingIndex, last);
+            committingFlows.set(direction.committingIndex, null);
+            freeCommittingIndexes.push(direction.committingIndex);
+            if (freeCommittingIndexes.size() == committingFlows.size()) {
+                freeCommittingIndexes.clear();
+                committingFlows.clear();
             }
         }
         direction.ingressState = next;

@@ -94,7 +94,7 @@ final class FlowSchedule {
         while (!scheduledFlows.isEmpty()) {
             List<Flow> drained = scheduledFlows;
             scheduledFlows = new ArrayList<>();
-            Prefetcher.forEach(drained, flow -> flow, (unused, flow) -> reconcileFlow(flow));
+            Prefetcher.forEachFlow(drained, this::reconcileFlow);
         }
     }
 

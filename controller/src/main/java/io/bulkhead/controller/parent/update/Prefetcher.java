@@ -2,8 +2,10 @@ package io.bulkhead.controller.parent.update;
 
 import com.google.common.collect.Lists;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.protocol.IngressStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -12,11 +14,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hides the cache misses of a pass over a storm's flows. A miss takes about 200 ns, and those of one flow depend on each other.
+ * Hides the cache misses of a pass over a storm's flows. A miss takes about 300 ns, and those of one flow depend on each other.
  * A short loop that follows one reference of many flows lets them overlap. See journal/flat-work.md.
  */
 final class Prefetcher {
-    private static final int PARTITION_SIZE = 32;
+    static final int PARTITION_SIZE = 32;
 
     /** The flows of this many paths fit in a core's second-level cache. */
     private static final int MAX_PATH_COUNT = 128;
@@ -27,28 +29,47 @@ final class Prefetcher {
 
     private final Flow[] flows = new Flow[PARTITION_SIZE];
 
+    /** The held paths of {@link #flows}, as far as they fit. */
+    private final Path[] heldPaths = new Path[4 * PARTITION_SIZE];
+
     private Prefetcher() {}
 
-    /** Runs {@code action} for each of {@code items}, in order, with the result of {@code findFlow}. It skips an item without a flow. */
-    static <T> void forEach(List<T> items, Function<T, @Nullable Flow> findFlow, BiConsumer<T, Flow> action) {
-        if (items.isEmpty()) {
-            return;
-        }
-        Prefetcher prefetcher = new Prefetcher();
-        int[] indexes = new int[PARTITION_SIZE];
-        for (int next = 0; next < items.size(); ) {
-            int count = 0;
-            for (; count < PARTITION_SIZE && next < items.size(); next++) {
-                Flow flow = findFlow.apply(items.get(next));
-                if (flow != null) {
-                    indexes[count] = next;
-                    prefetcher.flows[count++] = flow;
-                }
-            }
-            prefetcher.loadFlows(count);
+    /** Runs {@code action} for each of {@code flows}, in order. */
+    static void forEachFlow(List<Flow> flows, Consumer<Flow> action) {
+        forEachPartition(flows, (prefetcher, partition) -> {
+            partition.toArray(prefetcher.flows);
+            prefetcher.loadFlows(partition.size());
+            partition.forEach(action);
+        });
+    }
+
+    /** As {@link #forEachFlow}, for updates and their flows. */
+    static void forEachUpdate(List<Update> updates, Consumer<Update> action) {
+        forEachPartition(updates, (prefetcher, partition) -> {
+            prefetcher.loadUpdates(partition.toArray(new Update[0]));
+            partition.forEach(action);
+        });
+    }
+
+    static void forEach(List<Update> updates, Function<Update, Flow> getFlow, BiConsumer<Update, Flow> action) {
+        forEachUpdate(updates, update -> action.accept(update, getFlow.apply(update)));
+    }
+
+    /** As {@link #forEachFlow}, for statuses and their directions. It skips a status whose key is not in {@code table}. */
+    static void forEachStatus(List<IngressStatus> statuses, FlowTable table, BiConsumer<IngressStatus, Flow> action) {
+        forEachPartition(statuses, (prefetcher, partition) -> {
+            IngressStatus[] known = partition.toArray(new IngressStatus[0]);
+            int count = prefetcher.loadStatuses(known, table);
             for (int index = 0; index < count; index++) {
-                action.accept(items.get(indexes[index]), prefetcher.flows[index]);
+                action.accept(known[index], prefetcher.flows[index]);
             }
+        });
+    }
+
+    private static <T> void forEachPartition(List<T> items, BiConsumer<Prefetcher, List<T>> action) {
+        if (!items.isEmpty()) {
+            Prefetcher prefetcher = new Prefetcher();
+            Lists.partition(items, PARTITION_SIZE).forEach(partition -> action.accept(prefetcher, partition));
         }
     }
 
@@ -59,81 +80,158 @@ final class Prefetcher {
         for (int index = 0; index < count; index++) {
             Update update = demands.get(index).update;
             prefetcher.flows[index] = demands.get(index).flow;
-            prefetcher.checksum += update == null ? 0 : update.minProofNs + update.newPaths.size();
+            prefetcher.checksum += update == null ? 0 : sumFields(update);
         }
         prefetcher.loadFlows(count);
     }
 
-    /** As {@link #forEach}, for routes and the flows of their first paths. */
+    /** As {@link #forEachFlow}, for routes and the flows of their first paths. */
     static void forEachRoute(List<Route> routes, Consumer<Route> action) {
-        Prefetcher prefetcher = new Prefetcher();
-        List<Path> paths = new ArrayList<>(PARTITION_SIZE);
-        for (int start = 0, end = 0; start < routes.size(); start = end) {
-            paths.clear();
-            for (int index = start; index < Math.min(routes.size(), start + PARTITION_SIZE); index++) {
-                Route route = routes.get(index);
-                prefetcher.checksum += route.paths.size() + route.links.length + route.domains.length;
-            }
-            for (; end < routes.size() && end - start < PARTITION_SIZE && paths.size() < MAX_PATH_COUNT; end++) {
-                Route route = routes.get(end);
-                // A liar can name a large route again and again, which must cost no more than a small one.
-                for (int index = 0; route.isInUse() && index < Math.min(route.paths.size(), PARTITION_SIZE); index++) {
-                    paths.add(route.paths.get(index));
+        forEachPartition(routes, (prefetcher, partition) -> {
+            Route[] loaded = partition.toArray(new Route[0]);
+            prefetcher.loadRoutes(loaded);
+            List<Path> paths = new ArrayList<>(PARTITION_SIZE);
+            for (int start = 0, end = 0; start < loaded.length; start = end) {
+                paths.clear();
+                for (; end < loaded.length && paths.size() < MAX_PATH_COUNT; end++) {
+                    Route route = loaded[end];
+                    // A liar can name a large route again and again, which must cost no more than a small one.
+                    if (route.isInUse()) {
+                        paths.addAll(route.paths.subList(0, Math.min(route.paths.size(), PARTITION_SIZE)));
+                    }
                 }
+                Lists.partition(paths, PARTITION_SIZE).forEach(prefetcher::loadFlowsOfPaths);
+                partition.subList(start, end).forEach(action);
             }
-            for (List<Path> partition : Lists.partition(paths, PARTITION_SIZE)) {
-                for (int index = 0; index < partition.size(); index++) {
-                    prefetcher.flows[index] = partition.get(index).flow;
-                    prefetcher.checksum += partition.get(index).getRecord().getSharedSrlgsCount();
-                }
-                prefetcher.loadFlows(partition.size());
-            }
-            routes.subList(start, end).forEach(action);
-        }
+        });
     }
 
-    /** Reads a field from each cache line of a flow, its task, its paths and their routes. */
-    private void loadFlows(int count) {
+    private void loadRoutes(Route[] routes) {
         long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += flows[index].key + flows[index].getPriority() + (flows[index].getGroup() == null ? 0 : 1);
+        for (Route route : routes) {
+            sum += sumFields(route);
         }
-        for (int index = 0; index < count; index++) {
-            Flow flow = flows[index];
-            FlowTask task = FlowTask.of(flow);
-            sum += task.demandedNs + task.dampedUntilNs + (task.update == null ? 0 : 1);
-            sum += flow.source.getDomain()
-                    + flow.destination.getDomain()
-                    + flow.copyHeldPaths().size()
-                    + flow.getSpec().getBandwidthKbps();
-        }
-        for (int index = 0; index < count; index++) {
-            sum += sumVersions(flows[index].copyHeldPaths());
-        }
-        for (int index = 0; index < count; index++) {
-            sum += loadRoutes(flows[index].copyHeldPaths());
+        for (Route route : routes) {
+            sum += route.paths.size()
+                    + route.links.length
+                    + route.domains.length
+                    + route.getFlowLimits().rateKbps()
+                    + route.record.getLabel()
+                    + route.getFirstHopIndex();
         }
         checksum += sum;
     }
 
-    private static long sumVersions(List<Path> paths) {
-        long sum = 0;
-        for (int index = 0; index < paths.size(); index++) {
-            sum += paths.get(index).version;
+    private void loadFlowsOfPaths(List<Path> partition) {
+        Path[] paths = partition.toArray(new Path[0]);
+        for (int index = 0; index < paths.length; index++) {
+            flows[index] = paths[index].flow;
         }
-        return sum;
+        loadFlows(paths.length);
+        long sum = 0;
+        for (Path path : paths) {
+            sum += path.getRecord().getSharedSrlgsCount();
+        }
+        checksum += sum;
     }
 
-    private static long loadRoutes(List<Path> paths) {
+    private void loadUpdates(Update[] updates) {
         long sum = 0;
-        for (int index = 0; index < paths.size(); index++) {
-            Path path = paths.get(index);
-            Route route = path.route;
+        for (int index = 0; index < updates.length; index++) {
+            sum += sumFields(updates[index]);
+            flows[index] = updates[index].flow;
+        }
+        for (Update update : updates) {
+            sum += update.newPaths.size() + update.demand.getTotalChargeNs() + update.demand.queuedNs;
+        }
+        for (Update update : updates) {
+            sum += update.newPaths.isEmpty() ? 0 : update.newPaths.get(0).version;
+        }
+        checksum += sum;
+        loadFlows(updates.length);
+    }
 
-            if (route != null) {
-                sum += route.label + route.getVerifiedNs() + (route.getImpairment() == null ? 0 : 1);
+    /** Moves the statuses of known directions to the start of {@code statuses}, and returns their number. */
+    private int loadStatuses(IngressStatus[] statuses, FlowTable table) {
+        long sum = 0;
+        for (IngressStatus status : statuses) {
+            sum += status.getFlowKey() + status.getPathsCount();
+        }
+        for (IngressStatus status : statuses) {
+            sum += status.getPathsCount() == 0 ? 0 : status.getPaths(0).getVersion();
+        }
+        int count = 0;
+        for (IngressStatus status : statuses) {
+            Flow flow = table.findByKey(status.getFlowKey());
+            if (flow != null) {
+                statuses[count] = status;
+                flows[count++] = flow;
             }
         }
-        return sum;
+        loadFlows(count);
+        for (int index = 0; index < count; index++) {
+            List<Path> keptPaths = FlowTask.of(flows[index]).keptPaths;
+            sum += keptPaths == null ? 0 : keptPaths.size();
+        }
+        checksum += sum;
+        return count;
+    }
+
+    /** Loads the first {@code count} of {@link #flows}, with their tasks, their paths and those paths' routes. */
+    private void loadFlows(int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += sumFields(flows[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            sum += sumFields(FlowTask.of(flows[index]));
+        }
+        for (int index = 0; index < count; index++) {
+            Flow flow = flows[index];
+            sum += flow.source.getDomain()
+                    + flow.destination.getDomain()
+                    + flow.copyHeldPaths().size()
+                    + flow.getPaths().size()
+                    + flow.getSpec().getBandwidthKbps();
+        }
+        int pathCount = 0;
+        for (int index = 0; index < count; index++) {
+            List<Path> paths = flows[index].copyHeldPaths();
+            for (int pathIndex = 0; pathIndex < paths.size() && pathCount < heldPaths.length; pathIndex++) {
+                heldPaths[pathCount++] = paths.get(pathIndex);
+            }
+        }
+        for (int index = 0; index < pathCount; index++) {
+            Path path = heldPaths[index];
+            sum += path.getValidity().ordinal() + path.getRecord().getLatencyUs();
+            sum += path.route == null ? 0 : sumFields(path.route);
+        }
+        for (int index = 0; index < pathCount; index++) {
+            Route route = heldPaths[index].route;
+            sum += route == null ? 0 : route.links.length + route.domains.length;
+        }
+        checksum += sum;
+    }
+
+    // Each of these reads a field from every cache line of its object.
+
+    private static long sumFields(Flow flow) {
+        return flow.key + flow.getOfferedRevision() + countNull(flow.getSpec()) + countNull(flow.getCause());
+    }
+
+    private static long sumFields(FlowTask task) {
+        return task.generation + task.pausedUntilNs + countNull(task.demand) + countNull(task.deferredStatus);
+    }
+
+    private static long sumFields(Update update) {
+        return update.generation + update.overdueSearchNs + countNull(update.task) + countNull(update.getPhase());
+    }
+
+    private static long sumFields(Route route) {
+        return route.label + route.getVerifiedNs() + route.getProbeCount() + countNull(route.getMeasurement());
+    }
+
+    private static int countNull(@Nullable Object field) {
+        return field == null ? 1 : 0;
     }
 }

@@ -4,6 +4,7 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.Report;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -51,6 +52,10 @@ public final class RouteVerifier<T> {
     private final Listener<T> listener;
     private final Int2ObjectMap<Verification<T>> verificationsByLabel = new Int2ObjectLinkedOpenHashMap<>();
 
+    /** See {@link Prefetcher}. */
+    @SuppressWarnings("unused")
+    private long checksum;
+
     public RouteVerifier(ParentContext parent, Listener<T> listener) {
         this.parent = parent;
         this.listener = listener;
@@ -80,7 +85,35 @@ public final class RouteVerifier<T> {
         verification.nextProbeNs = nowNs + (FIRST_PROBE_INTERVAL_NS << Math.min(verification.probeCount++, 2));
     }
 
-    public void onProbeReceived(int domain, long nonce) {
+    public void onProbesReceived(int domain, Report report) {
+        for (int start = 0;
+                hasRoutes() && start < report.getReceivedProbesCount();
+                start += Prefetcher.PARTITION_SIZE) {
+            int end = Math.min(report.getReceivedProbesCount(), start + Prefetcher.PARTITION_SIZE);
+            prefetchVerifications(report, start, end);
+            for (int index = start; index < end; index++) {
+                onProbeReceived(domain, report.getReceivedProbes(index));
+            }
+        }
+    }
+
+    private void prefetchVerifications(Report report, int start, int end) {
+        List<Verification<T>> verifications = new ArrayList<>(end - start);
+        for (int index = start; index < end; index++) {
+            Verification<T> verification = verificationsByLabel.get(Route.getLabel(report.getReceivedProbes(index)));
+            if (verification != null) {
+                verifications.add(verification);
+            }
+        }
+        for (Verification<T> verification : verifications) {
+            checksum += verification.waiters.size() + verification.route.getProbedNs();
+        }
+        for (Verification<T> verification : verifications) {
+            checksum += verification.route.domains.length + verification.route.links.length;
+        }
+    }
+
+    private void onProbeReceived(int domain, long nonce) {
         Verification<T> verification = verificationsByLabel.get(Route.getLabel(nonce));
         // A transit domain sees the nonce too, but cannot vouch for the rest of the route.
         if (verification != null
