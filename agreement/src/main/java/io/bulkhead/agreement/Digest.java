@@ -18,14 +18,19 @@ final class Digest {
     /** Without the optimizing compiler, the JDK's SHA-256 is several times slower. */
     private static final Provider NATIVE_PROVIDER = Conscrypt.newProvider();
 
-    /** The hashes of finished digests. Creating one takes longer than hashing a typical input. */
-    private static final ThreadLocal<Queue<MessageDigest>> IDLE_HASHES = ThreadLocal.withInitial(ArrayDeque::new);
+    /** Short fields share one call of the native hash. */
+    private static final int BUFFER_BYTES = 1024;
 
-    private final MessageDigest hash;
-    private final ByteBuffer number = ByteBuffer.allocate(Long.BYTES);
+    /** Those of finished digests. Creating one takes longer than hashing a typical input. */
+    private static final ThreadLocal<Queue<State>> IDLE_STATES = ThreadLocal.withInitial(ArrayDeque::new);
+
+    private record State(MessageDigest hash, ByteBuffer buffer) {}
+
+    private final State state;
 
     Digest(String purpose) {
-        hash = Objects.requireNonNullElseGet(IDLE_HASHES.get().poll(), Digest::createHash);
+        State idle = IDLE_STATES.get().poll();
+        state = idle != null ? idle : new State(createHash(), ByteBuffer.allocate(BUFFER_BYTES));
         add(ByteString.copyFromUtf8(purpose));
     }
 
@@ -38,20 +43,34 @@ final class Digest {
     }
 
     Digest add(long value) {
-        hash.update(number.putLong(0, value).array());
+        if (state.buffer.remaining() < Long.BYTES) {
+            flushBuffer();
+        }
+        state.buffer.putLong(value);
         return this;
     }
 
     Digest add(ByteString bytes) {
         add(bytes.size());
-        bytes.asReadOnlyByteBufferList().forEach(hash::update);
+        if (bytes.size() <= state.buffer.remaining()) {
+            bytes.copyTo(state.buffer);
+        } else {
+            flushBuffer();
+            bytes.asReadOnlyByteBufferList().forEach(state.hash::update);
+        }
         return this;
+    }
+
+    private void flushBuffer() {
+        state.hash.update(state.buffer.array(), 0, state.buffer.position());
+        state.buffer.clear();
     }
 
     /** Must be the last call. */
     ByteString finish() {
-        byte[] result = hash.digest();
-        IDLE_HASHES.get().add(hash);
+        flushBuffer();
+        byte[] result = state.hash.digest();
+        IDLE_STATES.get().add(state);
         return UnsafeByteOperations.unsafeWrap(result);
     }
 }

@@ -71,9 +71,11 @@ final class OutputMatcher {
         for (Unmatched unmatched : unmatchedByReplica.values()) {
             Output output = unmatched.findFirst(nextSequence);
             if (output != null) {
-                if (candidates.stream().anyMatch(candidate -> areEqual(candidate, output))) {
-                    acceptOutput(output);
-                    return output;
+                for (Output candidate : candidates) {
+                    if (areEqual(candidate, output)) {
+                        acceptOutput(output);
+                        return output;
+                    }
                 }
                 candidates.add(output);
             }
@@ -83,11 +85,12 @@ final class OutputMatcher {
 
     /** Returns whether two replicas have gone on without the next output, so that only the other two can still send it. */
     boolean isNextOutputSkipped() {
-        return unmatchedByReplica.values().stream()
-                        .map(unmatched -> unmatched.outputs.peek())
-                        .filter(first -> first != null && first.getSequence() > nextSequence)
-                        .count()
-                >= QuorumClient.QUORUM_SIZE;
+        int skippingCount = 0;
+        for (Unmatched unmatched : unmatchedByReplica.values()) {
+            Output first = unmatched.outputs.peek();
+            skippingCount += first != null && first.getSequence() > nextSequence ? 1 : 0;
+        }
+        return skippingCount >= QuorumClient.QUORUM_SIZE;
     }
 
     private void acceptOutput(Output output) {

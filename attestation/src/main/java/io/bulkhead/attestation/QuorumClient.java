@@ -165,7 +165,7 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
     }
 
     private void updateSession() {
-        long generation = isEnabled ? links.findGeneration() : 0;
+        long generation = isEnabled ? links.getGeneration() : 0;
         if (session != null && session.getGeneration() != generation) {
             session.end(isEnabled ? "two replicas now offer generation " + generation : "the client is disabled");
             session = null;

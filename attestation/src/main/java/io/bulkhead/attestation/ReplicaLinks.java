@@ -28,6 +28,7 @@ final class ReplicaLinks {
     private final Map<Connection<SignedInput>, Link> links = new LinkedHashMap<>();
     private volatile List<Connection<SignedInput>> connections = List.of();
     private volatile long maxHeapBytes;
+    private long quorumGeneration;
 
     /** Replaces any other connection to {@code replica}, so that no replica counts twice. */
     void addConnection(Connection<SignedInput> connection, String replica) {
@@ -43,6 +44,7 @@ final class ReplicaLinks {
 
     void removeConnection(Connection<SignedInput> connection) {
         links.remove(connection);
+        updateGeneration();
         connections = List.copyOf(links.keySet());
     }
 
@@ -54,6 +56,7 @@ final class ReplicaLinks {
 
     void setOffer(Connection<SignedInput> connection, Offer offer) {
         Objects.requireNonNull(links.get(connection)).offer = offer;
+        updateGeneration();
         // The second smallest of three or four is at least one honest replica's, and at most another's.
         long[] heapSizes = links.values().stream()
                 .mapToLong(link -> link.offer.getMaxHeapBytes())
@@ -73,8 +76,12 @@ final class ReplicaLinks {
     }
 
     /** Returns the highest generation that a quorum offers, or 0. */
-    long findGeneration() {
-        return links.values().stream()
+    long getGeneration() {
+        return quorumGeneration;
+    }
+
+    private void updateGeneration() {
+        quorumGeneration = links.values().stream()
                 .mapToLong(link -> link.offer.getGeneration())
                 .filter(generation -> streamOffers(generation).count() >= QUORUM_SIZE)
                 .max()

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 /** The environment of one controller. Once it has ended, none of that controller's callbacks runs. */
 final class TermEnvironment implements Environment, LeaderLog {
     private static final SecureRandom RANDOM = new SecureRandom();
+    private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private final LeaderLog log;
     private final Executor loop;
@@ -47,7 +48,7 @@ final class TermEnvironment implements Environment, LeaderLog {
 
     @Override
     public long getMaxHeapBytes() {
-        return Runtime.getRuntime().maxMemory();
+        return MAX_HEAP_BYTES;
     }
 
     @Override

@@ -38,6 +38,9 @@ final class DiskWatchdog {
 
     /** Never blocks. */
     boolean isStalled() {
+        if (startTimesNs.isEmpty()) {
+            return false;
+        }
         long limitNs = System.nanoTime() - STALL_FACTOR * failureDetector.getTimeoutNs();
         return startTimesNs.values().stream().anyMatch(startNs -> startNs - limitNs < 0);
     }

@@ -12,6 +12,9 @@ final class HeapMonitor {
 
     private static final List<MemoryPoolMXBean> YOUNG_POOLS = listPools("Eden Space", "Survivor Space");
 
+    private static final long MAX_YOUNG_BYTES =
+            YOUNG_POOLS.stream().mapToLong(pool -> pool.getUsage().getMax()).sum();
+
     private HeapMonitor() {}
 
     private static List<MemoryPoolMXBean> listPools(String... names) {
@@ -22,6 +25,10 @@ final class HeapMonitor {
 
     /** Returns whether the survivors of the next young collection may not fit into the old generation. */
     static boolean isFullCollectionNear() {
+        // Reading the pools costs a fifth of a heartbeat.
+        if (OLD_POOLS.isEmpty() || Runtime.getRuntime().freeMemory() >= 2 * MAX_YOUNG_BYTES) {
+            return false;
+        }
         long youngBytes = YOUNG_POOLS.stream()
                 .map(MemoryPoolMXBean::getUsage)
                 .mapToLong(MemoryUsage::getCommitted)

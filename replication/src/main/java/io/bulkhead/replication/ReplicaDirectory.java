@@ -41,7 +41,7 @@ final class ReplicaDirectory implements Closeable {
     private final UUID groupUuid;
     private final FileChannel lockFile;
     private volatile boolean damaged;
-    private volatile List<Path> syncedLogFiles = List.of();
+    private volatile List<String> syncedLogFiles = List.of();
 
     ReplicaDirectory(ReplicaConfig config) throws IOException {
         root = config.directory().toAbsolutePath().normalize();
@@ -144,12 +144,15 @@ final class ReplicaDirectory implements Closeable {
 
     /** Spares a commit the second fsync, unless a segment was created, renamed or deleted. */
     void syncNewSegments() throws IOException {
-        try (Stream<Path> listing = Files.list(getLogDirectory())) {
-            List<Path> files = listing.toList();
-            if (!files.equals(syncedLogFiles)) {
-                syncLogDirectory();
-                syncedLogFiles = files;
-            }
+        // One native call, where Files.list makes one for each name.
+        String[] names = getLogDirectory().toFile().list();
+        if (names == null) {
+            throw new IOException("cannot list " + getLogDirectory());
+        }
+        List<String> files = List.of(names);
+        if (!files.equals(syncedLogFiles)) {
+            syncLogDirectory();
+            syncedLogFiles = files;
         }
     }
 

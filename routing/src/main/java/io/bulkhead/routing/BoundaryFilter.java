@@ -75,6 +75,9 @@ public final class BoundaryFilter {
     }
 
     public Report filterReport(Report report) {
+        if (report.getPortsCount() + report.getPlansCount() + report.getRepliesCount() == 0 && !report.hasCosts()) {
+            return report;
+        }
         Report.Builder filtered = report.toBuilder().clearPorts();
         for (PortStatus status : report.getPortsList()) {
             if (ports.contains(status.getPort())) {

@@ -74,6 +74,17 @@ public final class CapacityLedger {
         return revocableKbps[Ints.constrainToRange(rank, 0, Ranks.COUNT - 1)];
     }
 
+    /** Returns false if {@link #runByRank} would leave every link that lacks {@code bandwidthKbps} as it is. */
+    public boolean canDisplaceFor(int rank, long bandwidthKbps) {
+        long[] extraKbps = getRevocableKbps(rank);
+        for (int link = 0; link < residualsKbps.length; link++) {
+            if (residualsKbps[link] < bandwidthKbps && extraKbps[link] > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Runs {@code search}, on any router with this ledger, with what a flow of {@code rank} may displace counted as free. */
     public <T> T runByRank(int rank, Supplier<T> search) {
         return runWithExtra(getRevocableKbps(rank), search);
@@ -107,7 +118,12 @@ public final class CapacityLedger {
 
     /** Runs {@code action} with {@code credits}, which are those of one direction of {@code load}, counted as free. */
     <T> T runWithCredits(InteriorCondition.Load load, List<Reservation> credits, Supplier<T> action) {
-        credits.forEach(credit -> release(credit.leg(), credit.bandwidthKbps()));
+        if (credits.isEmpty()) {
+            return action.get();
+        }
+        for (Reservation credit : credits) {
+            release(credit.leg(), credit.bandwidthKbps());
+        }
         Int2LongMap savedResidualsKbps = new Int2LongArrayMap();
         for (Reservation credit : credits) {
             if (load.keepsReservations() && credit.bandwidthKbps() >= load.bandwidthKbps()) {
@@ -124,8 +140,12 @@ public final class CapacityLedger {
         try {
             return action.get();
         } finally {
-            savedResidualsKbps.forEach((link, residualKbps) -> residualsKbps[link] = residualKbps);
-            credits.forEach(credit -> reserve(credit.leg(), credit.bandwidthKbps()));
+            for (Int2LongMap.Entry saved : savedResidualsKbps.int2LongEntrySet()) {
+                residualsKbps[saved.getIntKey()] = saved.getLongValue();
+            }
+            for (Reservation credit : credits) {
+                reserve(credit.leg(), credit.bandwidthKbps());
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.bulkhead.routing;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -16,9 +17,10 @@ final class InteriorCondition implements Condition {
     record Row(int origin, boolean isInbound, RiskList avoidedRisks, int[] switches, int[] distancesUs) {
         /** Returns the row that says only which switches are unreachable. */
         Row omitLatencies() {
-            int[] cutUs = Arrays.stream(distancesUs)
-                    .map(distanceUs -> distanceUs == Latency.UNREACHABLE ? distanceUs : 0)
-                    .toArray();
+            int[] cutUs = new int[distancesUs.length];
+            for (int index = 0; index < cutUs.length; index++) {
+                cutUs[index] = distancesUs[index] == Latency.UNREACHABLE ? Latency.UNREACHABLE : 0;
+            }
             return new Row(origin, isInbound, avoidedRisks, switches, cutUs);
         }
     }
@@ -68,28 +70,39 @@ final class InteriorCondition implements Condition {
         return new InteriorCondition(otherFinder, otherState, otherLedger, load, rank, rows);
     }
 
-    /** {@code keyedHash} keeps the parent from guessing the interior. */
+    /** {@code keyedHash} keeps the parent from guessing the interior. It is slow, so it gets only a fingerprint of the rows. */
     long computeId(HashFunction keyedHash) {
-        Hasher hasher =
-                keyedHash.newHasher().putLong(load.bandwidthKbps).putInt(rank).putBoolean(load.keepsReservations);
-        putCredits(hasher, load.credits);
+        long fingerprint = addValue(addValue(load.bandwidthKbps, rank), load.keepsReservations ? 1 : 0);
+        fingerprint = addCredits(fingerprint, load.credits);
         if (load.reverseCredits != null) {
-            putCredits(hasher, load.reverseCredits);
+            fingerprint = addCredits(fingerprint, load.reverseCredits);
         }
+        IntArrayList risks = new IntArrayList();
         for (Row row : rows) {
-            IntArrayList values = IntArrayList.of(row.isInbound ? ~row.origin : row.origin);
-            values.addElements(values.size(), row.switches);
-            values.addElements(values.size(), row.distancesUs);
-            row.avoidedRisks.appendTo(values);
-            hasher.putInt(values.size());
-            values.forEach((int value) -> hasher.putInt(value));
+            fingerprint = addValue(fingerprint, row.isInbound ? ~row.origin : row.origin);
+            for (int index = 0; index < row.switches.length; index++) {
+                fingerprint = addValue(fingerprint, (long) row.switches[index] << Integer.SIZE | row.distancesUs[index]);
+            }
+            risks.clear();
+            row.avoidedRisks.appendTo(risks);
+            for (int index = 0; index < risks.size(); index++) {
+                fingerprint = addValue(fingerprint, risks.getInt(index));
+            }
+            fingerprint = addValue(fingerprint, risks.size());
         }
-        return hasher.hash().asLong();
+        return keyedHash.hashLong(fingerprint).asLong();
     }
 
-    private static void putCredits(Hasher hasher, List<Reservation> credits) {
-        hasher.putInt(credits.size());
-        credits.forEach(credit -> hasher.putLong(credit.leg().getId()).putLong(credit.bandwidthKbps()));
+    private static long addCredits(long fingerprint, List<Reservation> credits) {
+        long result = addValue(fingerprint, credits.size());
+        for (Reservation credit : credits) {
+            result = addValue(addValue(result, credit.leg().getId()), credit.bandwidthKbps());
+        }
+        return result;
+    }
+
+    private static long addValue(long fingerprint, long value) {
+        return HashCommon.murmurHash3(fingerprint + 1) + value;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.bulkhead.routing;
 
+import java.util.ArrayList;
 import com.google.common.hash.Hasher;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.CostAdvertisement;
@@ -116,14 +117,14 @@ public final class InteriorRouter {
         if (conditions == null || rows.isEmpty()) {
             return offer;
         }
+        List<InteriorCondition.Row> cutRows = new ArrayList<>(rows.size());
+        for (InteriorCondition.Row row : rows) {
+            cutRows.add(row.omitLatencies());
+        }
         LegAnswer.Builder answer = offer.answer().toBuilder();
         answer.getCorrectionBuilder()
                 .setBoundsConditionId(addCondition(conditions, load, reserve.rank(), rows))
-                .setCutConditionId(addCondition(
-                        conditions,
-                        load,
-                        reserve.rank(),
-                        rows.stream().map(InteriorCondition.Row::omitLatencies).toList()));
+                .setCutConditionId(addCondition(conditions, load, reserve.rank(), cutRows));
         return new LegOffer(answer.build(), offer.legs(), offer.reverseLegs());
     }
 

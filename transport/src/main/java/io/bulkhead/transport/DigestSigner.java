@@ -1,5 +1,7 @@
 package io.bulkhead.transport;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.security.GeneralSecurityException;
@@ -22,13 +24,33 @@ public final class DigestSigner {
     }
 
     /** A key and its DER certificate, which a rotation replaces together. */
-    public record SigningKey(ByteString certificate, PrivateKey key) {
+    public static final class SigningKey {
+        private final ByteString certificate;
+        private final PrivateKey key;
+
+        /** Creating one takes almost half as long as signing. */
+        private final Queue<Signature> idleSignatures = new ConcurrentLinkedQueue<>();
+
+        private SigningKey(ByteString certificate, PrivateKey key) {
+            this.certificate = certificate;
+            this.key = key;
+        }
+
+        public ByteString certificate() {
+            return certificate;
+        }
+
         public ByteString sign(ByteString digest) {
             try {
-                Signature signature = Signature.getInstance(ALGORITHM, PROVIDER);
-                signature.initSign(key);
+                Signature signature = idleSignatures.poll();
+                if (signature == null) {
+                    signature = Signature.getInstance(ALGORITHM, PROVIDER);
+                    signature.initSign(key);
+                }
                 signature.update(digest.toByteArray());
-                return UnsafeByteOperations.unsafeWrap(signature.sign());
+                byte[] result = signature.sign();
+                idleSignatures.add(signature);
+                return UnsafeByteOperations.unsafeWrap(result);
             } catch (GeneralSecurityException e) {
                 throw new IllegalStateException("cannot sign with " + ALGORITHM, e);
             }

@@ -100,7 +100,9 @@ public final class HandoverPolicy {
 
     /** Must be called regularly while this replica follows, to tell lost connections from those that are yet to come. */
     public void recordFollowerLinks() {
-        maxScore = Math.max(maxScore, computeConnectedScore());
+        if (new Reachability(linkSource.get().downlinks().size(), true).getScore() > maxScore) {
+            maxScore = Math.max(maxScore, computeConnectedScore());
+        }
     }
 
     private int computeConnectedScore() {

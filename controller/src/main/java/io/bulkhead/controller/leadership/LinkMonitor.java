@@ -1,5 +1,6 @@
 package io.bulkhead.controller.leadership;
 
+import org.jspecify.annotations.Nullable;
 import io.bulkhead.protocol.ControlLink;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -21,26 +22,44 @@ final class LinkMonitor {
         long receiveTick;
         long pingDeadlineTick = NO_PING;
         long listedTick;
+        boolean wasWorking;
     }
 
     private final LinkedHashMap<ControlLink, State> states = new LinkedHashMap<>();
     private long tick;
 
+    /** Null once a link has changed. */
+    private @Nullable Reachability reachability;
+
     /** Advances by one tick, and returns what the links without an overdue ping reach. */
     Reachability checkLinks(PeerLinks links) {
         tick++;
-        links.streamAll().forEach(this::updateState);
-        states.values().removeIf(state -> state.listedTick != tick);
-        links.uplinks().forEach(link -> pingIfIdle(link, UPLINK_IDLE_TICKS));
-        if (links.downlinks().stream().anyMatch(link -> getState(link).pingDeadlineTick == tick)) {
-            links.downlinks().forEach(link -> pingIfIdle(link, 1));
-        } else {
-            links.downlinks().stream()
-                    .filter(link -> getState(link).pingDeadlineTick == NO_PING)
-                    .min(Comparator.comparingLong(link -> getState(link).receiveTick))
-                    .ifPresent(link -> pingIfIdle(link, 1));
+        boolean hasNewTimeout = false;
+        ControlLink idlestLink = null;
+        long idlestTick = Long.MAX_VALUE;
+        for (ControlLink link : links.downlinks()) {
+            State state = updateState(link);
+            hasNewTimeout |= state.pingDeadlineTick == tick;
+            if (state.pingDeadlineTick == NO_PING && state.receiveTick < idlestTick) {
+                idlestLink = link;
+                idlestTick = state.receiveTick;
+            }
         }
-        return links.computeReachability(this::isWorking);
+        links.uplinks().forEach(this::updateState);
+        if (states.size() > links.downlinks().size() + links.uplinks().size()) {
+            states.values().removeIf(state -> state.listedTick != tick);
+            reachability = null;
+        }
+        links.uplinks().forEach(link -> pingIfIdle(link, UPLINK_IDLE_TICKS));
+        if (hasNewTimeout) {
+            links.downlinks().forEach(link -> pingIfIdle(link, 1));
+        } else if (idlestLink != null) {
+            pingIfIdle(idlestLink, 1);
+        }
+        if (reachability == null) {
+            reachability = links.computeReachability(this::isWorking);
+        }
+        return reachability;
     }
 
     Set<String> listReachedPeers(PeerLinks links) {
@@ -54,7 +73,7 @@ final class LinkMonitor {
         return tick < getState(link).pingDeadlineTick;
     }
 
-    private void updateState(ControlLink link) {
+    private State updateState(ControlLink link) {
         State state = getState(link);
         state.listedTick = tick;
         long receiveCount = link.getReceiveCount();
@@ -63,6 +82,11 @@ final class LinkMonitor {
             state.receiveTick = tick;
             state.pingDeadlineTick = NO_PING;
         }
+        if (state.wasWorking != (tick < state.pingDeadlineTick)) {
+            state.wasWorking = !state.wasWorking;
+            reachability = null;
+        }
+        return state;
     }
 
     private void pingIfIdle(ControlLink link, int minIdleTicks) {

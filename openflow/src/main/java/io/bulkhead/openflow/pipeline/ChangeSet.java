@@ -56,15 +56,13 @@ public final class ChangeSet {
         List<byte[]> messages = new ArrayList<>();
         addPhase(meterWrites, messages);
         // A stage precedes the active entry that passes packets to it.
-        List<byte[]> stages = entryWrites.stream().filter(RateStages::isStage).toList();
+        List<byte[]> stages = new ArrayList<>();
+        List<byte[]> otherEntries = new ArrayList<>(entryWrites.size());
+        for (byte[] entry : entryWrites) {
+            (RateStages.isStage(entry) ? stages : otherEntries).add(entry);
+        }
         addPhase(stages, messages);
-        addPhase(
-                stages.isEmpty()
-                        ? entryWrites
-                        : entryWrites.stream()
-                                .filter(entry -> !RateStages.isStage(entry))
-                                .toList(),
-                messages);
+        addPhase(otherEntries, messages);
         addPhase(meterRaises, messages);
         addPhase(entryDeletions, messages);
         addPhase(meterDeletions, messages);

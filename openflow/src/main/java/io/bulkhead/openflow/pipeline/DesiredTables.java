@@ -100,6 +100,7 @@ public final class DesiredTables {
     private final StreamReceivers receivers = new StreamReceivers();
     private final Long2ObjectOpenHashMap<Rule> countedEntriesByMeter = new Long2ObjectOpenHashMap<>();
     private long nextSerialNumber;
+    private int ingressRuleCount;
 
     public DesiredTables(SwitchLayout layout) {
         this.layout = layout;
@@ -442,6 +443,10 @@ public final class DesiredTables {
         return new RuleDecoder(layout, actualMeters).decodeEntries(actualEntries);
     }
 
+    public boolean hasIngressRules() {
+        return ingressRuleCount > 0;
+    }
+
     public boolean hasCounters() {
         return !countedEntriesByMeter.isEmpty();
     }
@@ -627,6 +632,7 @@ public final class DesiredTables {
     private void countRule(Rule rule, int change) {
         capacity.addDesiredEntries(rule.getEntry(), change);
         capacity.addDesiredMeters(rule.meter == null ? 0 : change);
+        ingressRuleCount += rule.id instanceof IngressId ? change : 0;
     }
 
     private void deleteRule(long key, Rule rule, ChangeSet changes) {

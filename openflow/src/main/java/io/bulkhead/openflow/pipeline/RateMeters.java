@@ -103,10 +103,6 @@ public final class RateMeters {
         return isChanged;
     }
 
-    public boolean hasIngressRules() {
-        return Iterables.any(rules.getCommitted().values(), rule -> rule.id instanceof IngressId);
-    }
-
     /**
      * Evaluates a periodic reading of the flows' meters.
      *
@@ -139,12 +135,13 @@ public final class RateMeters {
     }
 
     private void addIngressReading(Rule rule, FlowMatch match, IngressUsage total) {
-        Long restoredCount = restoredDropCounts.remove(match);
+        Long restoredCount = restoredDropCounts.isEmpty() ? null : restoredDropCounts.remove(match);
         IngressUsage previous =
                 restoredCount == null ? rule.state.totalUsage : new IngressUsage(0, 0, restoredCount, 0);
         boolean mayBeOld = restoredCount == null
-                && previous.equals(IngressUsage.NONE)
-                && total.durationNs() > MAX_FIRST_READING_AGE_NS;
+                && total.durationNs() > MAX_FIRST_READING_AGE_NS
+                && previous.durationNs() == 0
+                && previous.equals(IngressUsage.NONE);
         rule.state.totalUsage = total;
         rule.state.hasUnreportedDrops |= !mayBeOld && total.subtract(previous).droppedCount() > 0;
         rule.state.hasUnreportedDropCount |=

@@ -127,6 +127,13 @@ public final class TableCapacity {
         if (!untracedErrors.isEmpty()) {
             traceErrors();
         }
+        boolean isUnlimited = rejections.isEmpty();
+        for (Resource resource : resources) {
+            isUnlimited &= resource.getFreeCount() == SwitchCapacity.MAX_COUNT;
+        }
+        if (isUnlimited) {
+            return SwitchCapacity.UNLIMITED;
+        }
         return new SwitchCapacity(
                 resources[Pipeline.PORT_TABLE].getFreeCount(),
                 resources[Pipeline.HOP_TABLE].getFreeCount(),
@@ -203,11 +210,11 @@ public final class TableCapacity {
     }
 
     boolean isEntryAbsent(Rule rule) {
-        return isAbsent(rule, FlowMods.getTable(rule.getEntry()));
+        return hasRejections() && isAbsent(rule, FlowMods.getTable(rule.getEntry()));
     }
 
     boolean isMeterAbsent(Rule rule) {
-        return isAbsent(rule, METERS);
+        return hasRejections() && isAbsent(rule, METERS);
     }
 
     void removeRejection(Rule rule) {

@@ -39,6 +39,21 @@ final class SwitchConnection extends SimpleChannelInboundHandler<MessageDecoder.
     /** A switch that leaves this much unread is disconnected, and resynchronized when it returns. */
     private static final long MAX_UNSENT_BYTES = 256L << 20;
 
+    // Not lambdas, whose allocation is a call into the JVM without the optimizing compiler.
+    private record WriteTask(SwitchConnection connection, List<byte[]> messages) implements Runnable {
+        @Override
+        public void run() {
+            connection.writeMessages(messages);
+        }
+    }
+
+    private record DeliveryTask(SwitchConnection connection, List<byte[]> messages) implements Runnable {
+        @Override
+        public void run() {
+            connection.deliverMessages(messages);
+        }
+    }
+
     private final Channel channel;
     private final Predicate<X509Certificate> isSwitchCertificate;
     private final SwitchDriver driver;
@@ -66,7 +81,7 @@ final class SwitchConnection extends SimpleChannelInboundHandler<MessageDecoder.
 
     @Override
     public void send(List<byte[]> messages) {
-        channel.eventLoop().execute(() -> writeMessages(messages));
+        channel.eventLoop().execute(new WriteTask(this, messages));
     }
 
     @Override
@@ -107,7 +122,7 @@ final class SwitchConnection extends SimpleChannelInboundHandler<MessageDecoder.
         if (queuedBatchCount.incrementAndGet() == MAX_QUEUED_BATCH_COUNT) {
             updateAutoRead();
         }
-        driverExecutor.execute(() -> deliverMessages(messages));
+        driverExecutor.execute(new DeliveryTask(this, messages));
     }
 
     @Override
@@ -138,7 +153,9 @@ final class SwitchConnection extends SimpleChannelInboundHandler<MessageDecoder.
         if (queuedBatchCount.getAndDecrement() == MAX_QUEUED_BATCH_COUNT) {
             channel.eventLoop().execute(this::updateAutoRead);
         }
-        messages.forEach(requireNonNull(session)::onMessage);
+        for (byte[] message : messages) {
+            requireNonNull(session).onMessage(message);
+        }
     }
 
     private void updateAutoRead() {

@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.session;
 
+import java.util.Objects;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.openflow.pipeline.TableCapacity;
@@ -34,7 +35,7 @@ final class CapacityMonitor {
 
     /** Reports {@code capacity} if it has changed or has rejected rules. */
     void reportCapacity(SwitchCapacity capacity) {
-        if (!capacity.rejectedRules().isEmpty() || !capacity.equals(reportedCapacity)) {
+        if (!capacity.rejectedRules().isEmpty() || !Objects.equals(capacity, reportedCapacity)) {
             reportedCapacity = capacity;
             listener.onSwitchCapacity(switchNumber, capacity);
         }

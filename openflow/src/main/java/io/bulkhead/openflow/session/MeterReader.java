@@ -32,6 +32,10 @@ final class MeterReader {
 
     /** {@code messages} are those of {@code changes}. */
     void sendChanges(SwitchSession session, ChangeSet changes, List<byte[]> messages) {
+        if (changes.getModifiedRules().isEmpty()) {
+            session.sendAll(messages);
+            return;
+        }
         Long2ObjectMap<MeteredRule> measuredRulesById = new Long2ObjectOpenHashMap<>();
         (restartsCounters ? changes.getModifiedRules() : changes.selectMeasuredRules())
                 .forEach(rule -> measuredRulesById.put(rule.getMeterId(), rule));

@@ -66,7 +66,9 @@ final class Requests {
     }
 
     static byte[] createCounterRead(long meterId) {
-        return encode(FACTORY.buildMeterStatsRequest().setMeterId(meterId));
+        byte[] request = Wire.copyMessage(COUNTER_READ);
+        Wire.writeU32(request, Wire.MULTIPART_BODY_OFFSET, meterId);
+        return request;
     }
 
     static byte[] createEchoReply(byte[] request) {

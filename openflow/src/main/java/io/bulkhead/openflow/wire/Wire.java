@@ -66,7 +66,7 @@ public final class Wire {
         return Arrays.equals(first, HEADER_LENGTH, first.length, second, HEADER_LENGTH, second.length);
     }
 
-    static void writeU32(byte[] bytes, int offset, long value) {
+    public static void writeU32(byte[] bytes, int offset, long value) {
         for (int index = 0; index < Integer.BYTES; index++) {
             bytes[offset + index] = (byte) (value >>> (24 - 8 * index));
         }

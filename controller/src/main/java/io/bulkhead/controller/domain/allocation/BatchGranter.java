@@ -81,7 +81,7 @@ public final class BatchGranter {
     private LegOffer findOffer(ReserveRow row, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
         HoldTable holds = context.holds;
         LegOffer offer = holds.findAdmittedOffer(row, flow, reverse);
-        if (!lacksBandwidth(offer) || holds.revocable.isEmpty()) {
+        if (!lacksBandwidth(offer) || !holds.revocable.canDisplaceFor(row)) {
             return offer;
         }
         LegOffer byRank = holds.findOfferByRank(row, flow, reverse);

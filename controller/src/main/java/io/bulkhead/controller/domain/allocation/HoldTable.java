@@ -58,11 +58,11 @@ public final class HoldTable {
     /** Ends the flow's hold, and finds the legs for its next. {@code flow} and {@code reverse} are its directions that have their ingress here. */
     LegOffer findAdmittedOffer(ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
         releaseDirections(reserve);
-        LegOffer offer = interior.portLoads.checkRequest(
-                interior.graph, reserve.getShape(), reserve.bandwidthKbps(), () -> findCredits(reserve, flow, reverse));
+        Credits credits = findCredits(reserve, flow, reverse);
+        LegOffer offer = interior.portLoads.checkRequest(interior.graph, reserve.getShape(), reserve.bandwidthKbps(), credits);
         return offer != null
                 ? offer
-                : admission.admitOffer(reserve, flow, reverse, () -> findPinnedOffer(reserve, flow, reverse));
+                : admission.admitOffer(reserve, flow, reverse, () -> findPinnedOffer(reserve, credits));
     }
 
     /** {@code offer} is the latest result of {@link #findAdmittedOffer}, with any answer. */
@@ -124,11 +124,10 @@ public final class HoldTable {
         newLegs.clear();
     }
 
-    private LegOffer findOffer(ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
+    private LegOffer findOffer(ReserveRow reserve, Credits credits) {
         if (holds.size() >= MAX_HOLD_COUNT) {
             return createRejection(true);
         }
-        Credits credits = findCredits(reserve, flow, reverse);
         try { // A correction for a search without the impaired links would hide legs that the flow may need.
             return interior.runSearch(
                     router -> router.answerRequest(reserve, credits, legFinder),
@@ -151,11 +150,14 @@ public final class HoldTable {
 
     /** Returns the offer that {@code reserve} would get without the less urgent holds. It holds nothing. */
     LegOffer findOfferByRank(ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
-        return interior.router.getLedger().runByRank(reserve.rank(), () -> findPinnedOffer(reserve, flow, reverse));
+        Credits credits = findCredits(reserve, flow, reverse);
+        return interior.router.getLedger().runByRank(reserve.rank(), () -> findPinnedOffer(reserve, credits));
     }
 
-    private LegOffer findPinnedOffer(ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
-        return pinnedLegs.searchLegs(reserve.template().getPinnedLegIdsList(), () -> findOffer(reserve, flow, reverse));
+    private LegOffer findPinnedOffer(ReserveRow reserve, Credits credits) {
+        return reserve.template().getPinnedLegIdsCount() == 0
+                ? findOffer(reserve, credits)
+                : pinnedLegs.searchLegs(reserve.template().getPinnedLegIdsList(), () -> findOffer(reserve, credits));
     }
 
     private static boolean isComplete(LegOffer offer) {

@@ -87,7 +87,7 @@ public final class PortLoads {
 
     /** Returns the rejection of a request with a port that lacks its bandwidth beside the stale paths, or null. */
     @Nullable
-    LegOffer checkRequest(InteriorGraph graph, LegRequest request, int bandwidthKbps, Supplier<Credits> credits) {
+    LegOffer checkRequest(InteriorGraph graph, LegRequest request, int bandwidthKbps, Credits credits) {
         for (SideRequest side : staleLabels.isEmpty() ? List.<SideRequest>of() : request.getSidesList()) {
             for (int index = 0; index < side.getTerminalsCount(); index++) {
                 int terminal = side.getTerminals(index);
@@ -97,7 +97,7 @@ public final class PortLoads {
                         && !admitBandwidth(
                                 Terminal.getNumber(terminal),
                                 Integer.toUnsignedLong(bandwidthKbps),
-                                isExit ? credits.get().forward() : credits.get().reverse())) {
+                                isExit ? credits.forward() : credits.reverse())) {
                     return FullSwitches.excludePort(graph, request, Terminal.getNumber(terminal), isExit);
                 }
             }

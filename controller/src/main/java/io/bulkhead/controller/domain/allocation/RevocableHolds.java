@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain.allocation;
 
+import io.bulkhead.protocol.allocation.ReserveRow;
 import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.routing.CapacityLedger;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * and then by age. The last is displaced first, and each has the bandwidth of those after it free.
  */
 final class RevocableHolds {
+    private static final int MIN_COMPACTION_SIZE = 16;
+
     private final CapacityLedger ledger;
 
     /** By directed link and rank, oldest first. They may include holds that are no longer revocable. */
@@ -26,6 +29,9 @@ final class RevocableHolds {
     /** For each list of {@link #holders}: an upper bound of its {@link Hold#reportedFreeKbps}, which spares most lists a scan. */
     private final int[] maxReportedKbps;
 
+    /** For each list of {@link #holders}: the size at which it next loses the holds that are no longer revocable. */
+    private final int[] compactionSizes;
+
     private int holdCount;
 
     @SuppressWarnings("unchecked")
@@ -35,10 +41,16 @@ final class RevocableHolds {
         Arrays.fill(takenRanks, Ranks.COUNT);
         holders = (ObjectArrayList<Hold>[]) new ObjectArrayList<?>[takenRanks.length * Ranks.COUNT];
         maxReportedKbps = new int[holders.length];
+        compactionSizes = new int[holders.length];
     }
 
     boolean isEmpty() {
         return holdCount == 0;
+    }
+
+    /** Returns whether a link that is too full for {@code row} has a less urgent hold. */
+    boolean canDisplaceFor(ReserveRow row) {
+        return !isEmpty() && ledger.canDisplaceFor(row.rank(), Integer.toUnsignedLong(row.bandwidthKbps()));
     }
 
     /** Follows the reservation of its legs. */
@@ -60,8 +72,9 @@ final class RevocableHolds {
             list = new ObjectArrayList<>();
             holders[listIndex] = list;
         }
-        if (Integer.bitCount(list.size()) == 1) {
+        if (list.size() >= compactionSizes[listIndex]) {
             list.removeIf(holder -> !holder.isRevocable);
+            compactionSizes[listIndex] = 2 * list.size() + MIN_COMPACTION_SIZE;
         }
         list.add(hold);
         maxReportedKbps[listIndex] = Math.max(maxReportedKbps[listIndex], hold.reportedFreeKbps);
@@ -71,7 +84,9 @@ final class RevocableHolds {
         if (hold.isRevocable) {
             hold.isRevocable = false;
             holdCount--;
-            hold.legs.forEach(leg -> ledger.changeRevocable(leg, hold.rank, -hold.bandwidthKbps));
+            for (Leg leg : hold.legs) {
+                ledger.changeRevocable(leg, hold.rank, -hold.bandwidthKbps);
+            }
         }
     }
 

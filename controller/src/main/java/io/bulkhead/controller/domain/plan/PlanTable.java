@@ -255,7 +255,7 @@ public final class PlanTable {
 
     /** Returns whether an activation is likely or in progress. It needs the CPU time and the switches, so other work waits. */
     public boolean isActivationExpected(long nowNs) {
-        if (!isActivationRecent(nowNs)) {
+        if (!expectedPlans.isEmpty() && !isActivationRecent(nowNs)) {
             expectedPlans.clear();
         }
         return !expectedPlans.isEmpty();
@@ -279,8 +279,10 @@ public final class PlanTable {
             }
             grownPlans.addAll(plans.values());
         }
-        grownPlans.forEach(plan -> plan.findDisplacedEntries().forEach(this::revokeHold));
-        grownPlans.clear();
+        if (!grownPlans.isEmpty()) {
+            grownPlans.forEach(plan -> plan.findDisplacedEntries().forEach(this::revokeHold));
+            grownPlans.clear();
+        }
     }
 
     private boolean isUsable(PlanHold hold, BitSet faultyLinks) {

@@ -269,8 +269,10 @@ public final class LegTable {
     }
 
     public void releaseAdoptedSegments() {
-        adoptedSegments.forEach(this::releaseSegment);
-        adoptedSegments.clear();
+        if (!adoptedSegments.isEmpty()) {
+            adoptedSegments.forEach(this::releaseSegment);
+            adoptedSegments.clear();
+        }
     }
 
     public DataPlane.@Nullable SegmentRule findSegmentRule(int switchNumber, int label) {

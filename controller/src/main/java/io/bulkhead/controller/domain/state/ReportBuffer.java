@@ -35,6 +35,7 @@ public final class ReportBuffer {
     private final LongArrayList probeTimesNs = new LongArrayList();
     private final List<ProbeCommitment> commitments = new ArrayList<>();
     private final CounterBuffer counters = new CounterBuffer();
+    private boolean hasAwaitedEvents;
     private long urgentRound;
     private boolean hasUrgentCounters;
     private IntSet failedRoutes = new IntLinkedOpenHashSet();
@@ -43,10 +44,12 @@ public final class ReportBuffer {
     private final Map<Long, Boolean> conditionStates = new TreeMap<>();
 
     public void addReply(long requestId, LegAnswer answer) {
+        hasAwaitedEvents = true;
         replies.addReply(requestId, answer);
     }
 
     public void addLostHold(long flowKey) {
+        hasAwaitedEvents = true;
         lostHolds.add(flowKey);
     }
 
@@ -91,45 +94,44 @@ public final class ReportBuffer {
     }
 
     public void addRemovedFlow(long flowKey) {
+        hasAwaitedEvents = true;
         removedFlows.add(flowKey);
     }
 
     public void addFencedFlow(long flowKey) {
+        hasAwaitedEvents = true;
         fencedFlows.add(flowKey);
     }
 
     void addFailedRoute(int routeLabel) {
+        hasAwaitedEvents = true;
         failedRoutes.add(routeLabel);
     }
 
     public void addBrokenPath(long flowKey, long version) {
+        hasAwaitedEvents = true;
         brokenPaths.add(
                 BrokenPath.newBuilder().setFlowKey(flowKey).setVersion(version).build());
     }
 
     public void addUnconfirmedRoute(int routeLabel) {
+        hasAwaitedEvents = true;
         unconfirmedRoutes.add(routeLabel);
     }
 
     public void addStatus(IngressStatus status) {
+        hasAwaitedEvents = true;
         statuses.put(status.getFlowKey(), status);
     }
 
     void addConditionState(long id, boolean isTrue) {
+        hasAwaitedEvents = true;
         conditionStates.put(id, isTrue);
     }
 
     /** Returns whether an update at the parent waits for any of the events, apart from probes. */
     public boolean hasAwaitedEvents() {
-        return !(replies.isEmpty()
-                && lostHolds.isEmpty()
-                && brokenPaths.isEmpty()
-                && removedFlows.isEmpty()
-                && fencedFlows.isEmpty()
-                && failedRoutes.isEmpty()
-                && unconfirmedRoutes.isEmpty()
-                && conditionStates.isEmpty()
-                && statuses.isEmpty());
+        return hasAwaitedEvents;
     }
 
     /** Returns whether a check of a route waits for any of the probes or counters. */
@@ -142,39 +144,44 @@ public final class ReportBuffer {
     }
 
     public void drainTo(Report.Builder report, long nowNs) {
-        replies.drainTo(report);
-        report.addAllInspectionReplies(inspectionReplies)
-                .addAllBrokenPaths(brokenPaths)
-                .addAllProbeCommitments(commitments)
-                .addAllIngresses(statuses.values())
-                .putAllConditionStates(conditionStates);
+        if (hasAwaitedEvents) {
+            replies.drainTo(report);
+            report.addAllBrokenPaths(brokenPaths).addAllIngresses(statuses.values());
+            conditionStates.forEach(report::putConditionStates);
+            lostHolds.forEach(report::addLostHolds);
+            removedFlows.forEach(report::addRemovedFlows);
+            fencedFlows.forEach(report::addFencedFlows);
+            failedRoutes.forEach(report::addFailedRoutes);
+            unconfirmedRoutes.forEach(report::addUnconfirmedRoutes);
+        }
+        inspectionReplies.forEach(report::addInspectionReplies);
+        commitments.forEach(report::addProbeCommitments);
         counters.addTo(report);
-        lostHolds.forEach(report::addLostHolds);
-        removedFlows.forEach(report::addRemovedFlows);
-        fencedFlows.forEach(report::addFencedFlows);
-        probeNonces.forEach(report::addReceivedProbes);
-        probeTimesNs.forEach(
-                timeNs -> report.addProbeTimesNs(timeNs).addProbeWaitsUs(Ints.saturatedCast((nowNs - timeNs) / 1_000)));
-        failedRoutes.forEach(report::addFailedRoutes);
-        unconfirmedRoutes.forEach(report::addUnconfirmedRoutes);
+        for (int index = 0; index < probeNonces.size(); index++) {
+            long timeNs = probeTimesNs.getLong(index);
+            report.addReceivedProbes(probeNonces.getLong(index))
+                    .addProbeTimesNs(timeNs)
+                    .addProbeWaitsUs(Ints.saturatedCast((nowNs - timeNs) / 1_000));
+        }
         clear();
     }
 
     public void clear() {
-        if (isEmpty()) {
-            return;
-        }
-        replies.clear();
-        brokenPaths.clear();
         inspectionReplies.clear();
-        lostHolds.clear();
-        removedFlows.clear();
-        fencedFlows.clear();
         probeNonces.clear();
         commitments.clear();
         probeTimesNs.clear();
         counters.clear();
         hasUrgentCounters = false;
+        if (!hasAwaitedEvents) {
+            return;
+        }
+        hasAwaitedEvents = false;
+        replies.clear();
+        brokenPaths.clear();
+        lostHolds.clear();
+        removedFlows.clear();
+        fencedFlows.clear();
         // Clearing a hash table costs its peak size, which a storm would leave large.
         failedRoutes = new IntLinkedOpenHashSet();
         unconfirmedRoutes = new IntLinkedOpenHashSet();

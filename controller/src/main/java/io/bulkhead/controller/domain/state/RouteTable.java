@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain.state;
 
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import io.bulkhead.controller.RouteCauseLog;
 import io.bulkhead.controller.domain.ingress.FlowPath;
 import io.bulkhead.controller.domain.ingress.IngressFlow;
@@ -63,6 +64,9 @@ public final class RouteTable {
     private final ReportBuffer reports;
     private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
 
+    /** Those of {@link #routes} that have failed. */
+    private final Set<Route> failedRoutes = new ReferenceLinkedOpenHashSet<>();
+
     /** Outlives a route's last user, because a commit can arrive after the news of its route's failure. */
     private final RecentLabels recentFailures = new RecentLabels();
 
@@ -93,6 +97,9 @@ public final class RouteTable {
     public void release(Route route) {
         if (--route.referenceCount == 0) {
             routes.remove(route.label);
+            if (route.isFailed) {
+                failedRoutes.remove(route);
+            }
         }
     }
 
@@ -135,8 +142,9 @@ public final class RouteTable {
 
     /** Stops reporting the routes whose hops have their signal again. Their sources may never have heard of the failure. */
     public void repairRoutes(IntSet brokenLabels) {
-        for (Route route : routes.values()) {
+        for (Route route : List.copyOf(failedRoutes)) {
             if (route.isRepairable && !brokenLabels.contains(route.label)) {
+                failedRoutes.remove(route);
                 route.isRepairable = false;
                 route.isFailed = false;
                 recentFailures.remove(route.label);
@@ -149,8 +157,8 @@ public final class RouteTable {
      * hasSession}, the parent first gets {@link #PARENT_REMOVAL_TIMEOUT_NS} to tell the source and to remove the route.
      */
     public void repeatNotifications(boolean hasSession, long nowNs) {
-        for (Route route : routes.values()) {
-            if (route.isFailed && (!hasSession || nowNs - route.failedAtNs > PARENT_REMOVAL_TIMEOUT_NS)) {
+        for (Route route : failedRoutes) {
+            if (!hasSession || nowNs - route.failedAtNs > PARENT_REMOVAL_TIMEOUT_NS) {
                 notifyUpstream(route);
             }
         }
@@ -187,6 +195,7 @@ public final class RouteTable {
             route.isFailed = true;
             route.failedAtNs = nowNs;
             newFailures.add(route);
+            failedRoutes.add(route);
             failureCount++;
         }
     }
@@ -226,11 +235,7 @@ public final class RouteTable {
     }
 
     public void addFailedRoutes(Report.Builder report) {
-        for (Route route : routes.values()) {
-            if (route.isFailed) {
-                report.addFailedRoutes(route.label);
-            }
-        }
+        failedRoutes.forEach(route -> report.addFailedRoutes(route.label));
     }
 
     public int getRouteCount() {
