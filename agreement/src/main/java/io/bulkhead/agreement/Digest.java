@@ -7,7 +7,6 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.Provider;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.Queue;
 import org.conscrypt.Conscrypt;
 

@@ -10,7 +10,7 @@ import io.bulkhead.model.QueueModel;
  * @param batchIntervalNs between batches, after a burst that serves one update
  * @param maxBatchDelayNs for a batch that nobody awaits, and twice the time between the batches of a storm
  * @param stormEventIntervalNs broken paths and commands that are more frequent than this show a storm
- * @param stormDurationNs after a failure, cleanups and link verification wait this long
+ * @param stormDurationNs after a failure or a storm, cleanups and link verification wait this long
  * @param cleanupIntervalNs between the batches of work that no flow waits for, in an idle domain
  * @param maxCleanupIntervalNs the same, in a busy domain
  * @param busyReportIntervalNs between reports while commands are queued

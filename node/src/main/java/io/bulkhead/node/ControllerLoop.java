@@ -79,7 +79,9 @@ final class ControllerLoop implements Executor {
             batchStartNs = System.nanoTime();
             isBusy = true;
             inputs.drainTo(batch);
-            batch.forEach(this::runInput);
+            for (int index = 0; index < batch.size(); index++) {
+                runInput(batch.get(index));
+            }
             batch.clear();
             hasWork = stepController();
             isBusy = false;

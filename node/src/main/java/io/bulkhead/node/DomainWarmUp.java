@@ -54,7 +54,7 @@ final class DomainWarmUp {
         }
     }
 
-    /** Returns the metrics of the last scratch controller. A domain without links or ports is skipped. */
+    /** Returns the sums of the scratch controllers' metrics. A domain without links or ports is skipped. */
     static Map<String, Double> run(DomainInventory inventory) {
         Map<String, Double> metrics = new HashMap<>();
         if (inventory.getLinksCount() == 0 || inventory.getPortsCount() == 0) {
@@ -66,7 +66,7 @@ final class DomainWarmUp {
             for (int term = 0; term < TERM_COUNT; term++) {
                 DomainWarmUp warmUp = new DomainWarmUp(inventory, environment, parent);
                 warmUp.runTerm();
-                warmUp.controller.collectMetrics(metrics::put);
+                warmUp.controller.collectMetrics((name, value) -> metrics.merge(name, value, Double::sum));
             }
         } catch (InvalidProtocolBufferException | RuntimeException e) {
             LOGGER.warn("The warm-up failed, so the first reroute may be slow", e);

@@ -1,12 +1,10 @@
 package io.bulkhead.routing;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hasher;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +79,8 @@ final class InteriorCondition implements Condition {
         for (Row row : rows) {
             fingerprint = addValue(fingerprint, row.isInbound ? ~row.origin : row.origin);
             for (int index = 0; index < row.switches.length; index++) {
-                fingerprint = addValue(fingerprint, (long) row.switches[index] << Integer.SIZE | row.distancesUs[index]);
+                fingerprint =
+                        addValue(fingerprint, (long) row.switches[index] << Integer.SIZE | row.distancesUs[index]);
             }
             risks.clear();
             row.avoidedRisks.appendTo(risks);

@@ -1,6 +1,5 @@
 package io.bulkhead.routing;
 
-import java.util.ArrayList;
 import com.google.common.hash.Hasher;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.CostAdvertisement;
@@ -8,6 +7,7 @@ import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.allocation.ReserveRow;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -1,7 +1,5 @@
 package io.bulkhead.transport;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.security.GeneralSecurityException;
@@ -10,6 +8,8 @@ import java.security.PrivateKey;
 import java.security.Provider;
 import java.security.Security;
 import java.security.Signature;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.conscrypt.Conscrypt;
 import org.jspecify.annotations.Nullable;
 

@@ -40,6 +40,8 @@ final class CommandProcessor {
     /** For the first queued Commands, or null if that has not been started. */
     private @Nullable BatchGranter granter;
 
+    private Runnable onAnswered = () -> {};
+
     CommandProcessor(
             DomainContext context,
             HopTable hops,
@@ -68,6 +70,9 @@ final class CommandProcessor {
             Commands commands = session.getQueuedCommands().element();
             if (granter == null) {
                 applyChanges(commands, nowNs);
+                // Neither waits for the searches, which take a carrier over 100 ms in a storm.
+                measurements.applyCommands(commands);
+                onAnswered = scheduleAcknowledgement(session, commands);
                 localRouter.wakeFlows();
                 granter = new BatchGranter(context, flows, plans, localRouter, commands.getReserves());
                 context.pipeline.recordStormEvents(countUpdateEvents(commands) + granter.countRealRequests(), nowNs);
@@ -80,9 +85,8 @@ final class CommandProcessor {
                 granter = null;
                 session.getQueuedCommands().remove();
                 commands.getPlansList().forEach(command -> plans.applyActivation(command, nowNs));
-                measurements.applyCommands(commands);
                 commands.getInspectionsList().forEach(this::answerInspection);
-                scheduleAcknowledgement(session, commands);
+                onAnswered.run();
             }
         }
         return !session.getQueuedCommands().isEmpty();
@@ -154,19 +158,27 @@ final class CommandProcessor {
         context.reports.addInspectionReply(new LegInspector(context, flows).createReply(inspection));
     }
 
-    private void scheduleAcknowledgement(ParentSession session, Commands commands) {
+    /** Returns what to run once the requests are answered. The acknowledgement must follow the holds that they displace. */
+    private Runnable scheduleAcknowledgement(ParentSession session, Commands commands) {
         PendingCommands pending = session.addPending(commands);
+        int[] remainingCount = {2};
+        Runnable onDone = () -> {
+            if (--remainingCount[0] == 0) {
+                session.confirm(pending);
+            }
+        };
         UpdatePipeline pipeline = context.pipeline;
         if (commands.getAwaited() || commands.getRemovedFlowsCount() > 0) {
             pipeline.markAwaited();
         }
         int changeCount = commands.getRemovedFlowsCount() + commands.getFailedRoutesCount() + commands.getHopsCount();
         if (changeCount == 0 && commands.getIngressesCount() == 0 && !commands.getRepeatsFailures()) {
-            session.confirm(pending);
+            onDone.run();
         } else if (commands.getIngressesCount() == 0) {
-            pipeline.onConfirmed(() -> session.confirm(pending));
+            pipeline.onConfirmed(onDone);
         } else {
-            pipeline.onSafeToMove(() -> pipeline.onConfirmed(() -> session.confirm(pending)));
+            pipeline.onSafeToMove(() -> pipeline.onConfirmed(onDone));
         }
+        return onDone;
     }
 }

@@ -172,12 +172,16 @@ public final class DomainController implements Controller {
         }
         context.pipeline.submitDueChanges(nowNs);
         plans.reviewPlans(nowNs);
-        boolean isBusy = hasCommands
-                || nowNs - failedAtNs < context.settings.stormDurationNs()
-                || !context.pipeline.isIdle(nowNs);
+        boolean isBusy = hasCommands || isBusy(nowNs);
         legCounters.advanceRounds(nowNs, isBusy);
         context.linkVerifier.advanceRounds(nowNs, isBusy);
         return hasCommands || context.routes.hasNewFailure() || localRouter.hasWork() || hasUntestedConditions;
+    }
+
+    private boolean isBusy(long nowNs) {
+        return nowNs - failedAtNs < context.settings.stormDurationNs()
+                || context.pipeline.isStormRecent(nowNs)
+                || !context.pipeline.isIdle(nowNs);
     }
 
     /** Returns whether the network changed or a route failed. */
@@ -221,10 +225,7 @@ public final class DomainController implements Controller {
 
     /** Does the work that no flow waits for, in one batch, and not during a storm. */
     private void cleanUp(long nowNs, boolean hasCommands) {
-        boolean isIdle = !hasCommands
-                && nowNs - failedAtNs >= context.settings.stormDurationNs()
-                && context.pipeline.isIdle(nowNs)
-                && !context.pipeline.hasOpenChanges();
+        boolean isIdle = !hasCommands && !isBusy(nowNs) && !context.pipeline.hasOpenChanges();
         if (isIdle || nowNs - cleanedAtNs >= context.settings.maxCleanupIntervalNs()) {
             cleanedAtNs = nowNs;
             context.pipeline.runDeferredActions();

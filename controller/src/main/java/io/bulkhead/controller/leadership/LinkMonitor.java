@@ -1,12 +1,11 @@
 package io.bulkhead.controller.leadership;
 
-import org.jspecify.annotations.Nullable;
 import io.bulkhead.protocol.ControlLink;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the leader's links that have fallen silent. While all work, it sends one ping a tick to the tier below. */
 final class LinkMonitor {

@@ -69,7 +69,7 @@ public final class ParentSession {
                 : UnaryOperator.identity();
     }
 
-    /** Returns the Commands to apply. The caller removes each, and passes it to {@link #addPending}. */
+    /** Returns the Commands to apply. The caller passes each to {@link #addPending}, and removes it. */
     public Queue<Commands> getQueuedCommands() {
         return queuedCommands;
     }

@@ -224,6 +224,14 @@ public final class DomainFixture {
 
     /** Reserves one leg for each pair of terminals, as diverse sides, and returns the legs' IDs. */
     public List<Long> reserve(long flowKey, int bandwidthKbps, int... terminals) {
+        send(Commands.newBuilder()
+                .setReserves(ReserveWriter.packReserves(List.of(createReserve(flowKey, bandwidthKbps, terminals)))));
+        return getLast(collect(Report::getRepliesList)).getAnswers(0).getLegsList().stream()
+                .map(HeldLeg::getId)
+                .toList();
+    }
+
+    static Reserve createReserve(long flowKey, int bandwidthKbps, int... terminals) {
         LegRequest.Builder request = LegRequest.newBuilder().setBandwidthKbps(bandwidthKbps);
         for (int index = 0; index < terminals.length; index += 2) {
             request.addSides(SideRequest.newBuilder()
@@ -232,15 +240,7 @@ public final class DomainFixture {
                     .setTargetUs(10_000)
                     .setLimitUs(10_000));
         }
-        send(Commands.newBuilder()
-                .setReserves(ReserveWriter.packReserves(List.of(Reserve.newBuilder()
-                        .setFlowKey(flowKey)
-                        .setRank(Ranks.REPAIR_COUNT)
-                        .setRequest(request)
-                        .build()))));
-        return getLast(collect(Report::getRepliesList)).getAnswers(0).getLegsList().stream()
-                .map(HeldLeg::getId)
-                .toList();
+        return Reserve.newBuilder().setFlowKey(flowKey).setRank(Ranks.REPAIR_COUNT).setRequest(request).build();
     }
 
     private static int encodeTerminal(int portOrEndpoint) {

@@ -1,5 +1,9 @@
 package io.bulkhead.controller.domain;
 
+import java.util.stream.LongStream;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.ReplyBatch;
+import io.bulkhead.protocol.allocation.ReserveWriter;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.LAST_SWITCH;
@@ -76,6 +80,32 @@ class HopTest {
         assertThat(domain.getAppliedSequence()).isEqualTo(domain.sequence);
         assertThat(domain.getMetric("holds")).isZero();
         assertThat(domain.getMetric("reserved_kbps")).isEqualTo(200);
+    }
+
+    @Test
+    void installsHopDuringSearchesAndAcknowledgesAfterTheirReplies() {
+        long legId = domain.reserve(1, 100, WEST, EAST).get(0);
+        int requestCount = 4 * DomainSettings.DEFAULTS.maxReservesPerStep();
+        List<Reserve> requests = LongStream.range(2, 2 + requestCount)
+                .mapToObj(flowKey -> DomainFixture.createReserve(flowKey, 1, WEST, EAST))
+                .toList();
+        domain.environment.advanceTime(DomainSettings.DEFAULTS.maxBatchDelayNs());
+        domain.send(Commands.newBuilder()
+                .addHops(createHop(100, legId, 100))
+                .addReleasedHolds(1)
+                .setReserves(ReserveWriter.packReserves(requests)));
+        assertThat(domain.environment.commitNextAppend()).isTrue();
+        while (domain.dataPlane.confirmNextFlush()) {
+            domain.environment.advanceTime(DomainSettings.DEFAULTS.busyReportIntervalNs());
+        }
+        domain.controller.step();
+        assertThat(getHopRule(100)).isNotNull();
+        assertThat(domain.getAppliedSequence()).isLessThan(domain.sequence);
+
+        domain.runUntilIdle(false, false);
+        assertThat(domain.getAppliedSequence()).isEqualTo(domain.sequence);
+        assertThat(domain.collect(Report::getRepliesList).stream().mapToInt(ReplyBatch::getAnswerIndexesCount).sum())
+                .isEqualTo(1 + requestCount);
     }
 
     @Test

@@ -464,13 +464,14 @@ public final class DesiredTables {
     /** Returns the IDs of the meters that count the packets of {@code routeLabels}. */
     public LongList findCounterMeters(IntSet routeLabels) {
         LongList meterIds = new LongArrayList();
+        int[] labels = routeLabels.toIntArray();
         for (BoundaryPort port : layout.getBoundaryPorts()) {
-            routeLabels.forEach((int label) -> {
+            for (int label : labels) {
                 if (label >= MIN_LABEL && label <= MAX_LABEL) {
                     addMeterId(getLabelKey(HOP_KEYS, port.getNumber(), label), meterIds);
                     addMeterId(getLabelKey(EXIT_COUNTER_KEYS, port.getNumber(), label), meterIds);
                 }
-            });
+            }
         }
         inlineExits.forEachExit((meterId, exit) -> {
             if (routeLabels.contains(exit.routeLabel()) && meterId != NO_METER && !meterIds.contains(meterId)) {

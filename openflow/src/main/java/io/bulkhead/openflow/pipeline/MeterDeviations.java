@@ -107,6 +107,7 @@ public final class MeterDeviations {
     }
 
     private boolean hasState(State state) {
-        return !observationsById.isEmpty() && observationsById.values().stream().anyMatch(known -> known.state == state);
+        return !observationsById.isEmpty()
+                && observationsById.values().stream().anyMatch(known -> known.state == state);
     }
 }

@@ -2,7 +2,6 @@ package io.bulkhead.openflow.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.bulkhead.model.MeterLimit;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;

@@ -108,7 +108,7 @@ public final class SwitchLayout {
         return interiorPorts;
     }
 
-    Collection<BoundaryPort> getBoundaryPorts() {
+    public Collection<BoundaryPort> getBoundaryPorts() {
         return boundaryPortsByNumber.values();
     }
 

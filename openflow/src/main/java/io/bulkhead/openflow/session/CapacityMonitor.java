@@ -1,10 +1,10 @@
 package io.bulkhead.openflow.session;
 
-import java.util.Objects;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.openflow.pipeline.TableCapacity;
 import java.util.List;
+import java.util.Objects;
 
 /** Tests periodically whether one switch's full tables have room again, and reports its capacity to the listener. */
 final class CapacityMonitor {

@@ -30,9 +30,7 @@ final class IngressMeterReader {
     }
 
     void onTick(SwitchSession session) {
-        if (++tickCount % INTERVAL_TICKS == 0
-                && xid == SwitchSession.NO_XID
-                && tables.hasIngressRules()) {
+        if (++tickCount % INTERVAL_TICKS == 0 && xid == SwitchSession.NO_XID && tables.hasIngressRules()) {
             totalsByMeterId = new Long2ObjectOpenHashMap<>();
             serialNumberLimit = tables.getNextSerialNumber();
             xid = session.sendRequest(Requests.COUNTER_READ);

@@ -59,10 +59,20 @@ final class Requests {
 
     static final byte[] GENERATION_READ = createRoleRequest(OFControllerRole.ROLE_NOCHANGE, U64.ZERO);
 
+    private static final byte[] MASTER_REQUEST = createRoleRequest(OFControllerRole.ROLE_MASTER, U64.ZERO);
+    private static final int GENERATION_OFFSET = 16;
+
     private Requests() {}
 
     static byte[] createRoleRequest(OFControllerRole role, U64 generationId) {
         return encode(FACTORY.buildRoleRequest().setRole(role).setGenerationId(generationId));
+    }
+
+    static byte[] createMasterRequest(long generation) {
+        byte[] request = Wire.copyMessage(MASTER_REQUEST);
+        Wire.writeU32(request, GENERATION_OFFSET, generation >>> Integer.SIZE);
+        Wire.writeU32(request, GENERATION_OFFSET + Integer.BYTES, generation);
+        return request;
     }
 
     static byte[] createCounterRead(long meterId) {

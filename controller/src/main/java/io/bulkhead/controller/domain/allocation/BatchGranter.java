@@ -39,9 +39,11 @@ public final class BatchGranter {
 
     /** Leaves out the retries, most of which fail. */
     public int countRealRequests() {
-        return (int) rows.stream()
-                .filter(row -> row.isReal() && row.rank() < Ranks.FIRST_BACKGROUND)
-                .count();
+        int count = 0;
+        for (ReserveRow row : rows) {
+            count += row.isReal() && row.rank() < Ranks.FIRST_BACKGROUND ? 1 : 0;
+        }
+        return count;
     }
 
     public boolean isFinished() {

@@ -59,7 +59,8 @@ public final class HoldTable {
     LegOffer findAdmittedOffer(ReserveRow reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
         releaseDirections(reserve);
         Credits credits = findCredits(reserve, flow, reverse);
-        LegOffer offer = interior.portLoads.checkRequest(interior.graph, reserve.getShape(), reserve.bandwidthKbps(), credits);
+        LegOffer offer =
+                interior.portLoads.checkRequest(interior.graph, reserve.getShape(), reserve.bandwidthKbps(), credits);
         return offer != null
                 ? offer
                 : admission.admitOffer(reserve, flow, reverse, () -> findPinnedOffer(reserve, credits));

@@ -1,8 +1,8 @@
 package io.bulkhead.controller.domain.allocation;
 
-import io.bulkhead.protocol.allocation.ReserveRow;
 import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.allocation.ReserveRow;
 import io.bulkhead.routing.CapacityLedger;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.Ranks;

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain.state;
 
-import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import io.bulkhead.controller.RouteCauseLog;
 import io.bulkhead.controller.domain.ingress.FlowPath;
 import io.bulkhead.controller.domain.ingress.IngressFlow;
@@ -12,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -65,7 +65,7 @@ public final class RouteTable {
     private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
 
     /** Those of {@link #routes} that have failed. */
-    private final Set<Route> failedRoutes = new ReferenceLinkedOpenHashSet<>();
+    private final Set<Route> failedRoutes = new ObjectLinkedOpenHashSet<>();
 
     /** Outlives a route's last user, because a commit can arrive after the news of its route's failure. */
     private final RecentLabels recentFailures = new RecentLabels();

@@ -108,6 +108,7 @@ public final class UpdatePipeline {
     private long lastConfirmedBatch;
     private long waitingSinceNs;
     private long stormEndNs;
+    private long quietAtNs;
 
     UpdatePipeline(Environment environment, DataPlane dataPlane, NetworkState network, SwitchGenerations generations) {
         this.generations = generations;
@@ -118,6 +119,7 @@ public final class UpdatePipeline {
         batchLimit = new TokenBucket(BURST_COUNT, settings.batchIntervalNs());
         waitingSinceNs = environment.getTimeNs();
         stormEndNs = waitingSinceNs;
+        quietAtNs = waitingSinceNs;
     }
 
     public void addWrite(Write write) {
@@ -166,6 +168,14 @@ public final class UpdatePipeline {
     public void recordStormEvents(int eventCount, long nowNs) {
         long backlogNs = Math.max(0, stormEndNs - nowNs) + eventCount * settings.stormEventIntervalNs();
         stormEndNs = nowNs + Math.min(backlogNs, minStormBacklogNs + STORM_PAUSE_NS);
+        if (isInStorm(nowNs)) {
+            quietAtNs = nowNs + settings.stormDurationNs();
+        }
+    }
+
+    /** Returns whether commands were frequent lately. They pause between two steps of the parent. */
+    public boolean isStormRecent(long nowNs) {
+        return nowNs - quietAtNs < 0;
     }
 
     /** As {@link #recordStormEvents}, but the first batch waits too, so that the switchovers of all domains precede it. */

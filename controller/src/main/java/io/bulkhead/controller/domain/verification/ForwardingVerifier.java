@@ -9,6 +9,7 @@ import io.bulkhead.controller.domain.state.StoreTables;
 import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.RuleId.LoopbackId;
+import io.bulkhead.openflow.SwitchCapacity.RejectedRule;
 import io.bulkhead.replication.StoreContents;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -78,9 +79,10 @@ public final class ForwardingVerifier {
         boolean hasChanges = false;
         for (SwitchEntry entry : context.interior.inventory.getSwitchesList()) {
             int number = entry.getNumber();
-            boolean hasEntry = (context.interior.network.isSwitchReady(number) || loopbackSwitches.get(number))
-                    && context.switchResources.getCapacity(number).rejectedRules().stream()
-                            .noneMatch(rule -> rule.id() instanceof LoopbackId);
+            boolean hasEntry = loopbackSwitches.get(number) || context.interior.network.isSwitchReady(number);
+            for (RejectedRule rule : context.switchResources.getCapacity(number).rejectedRules()) {
+                hasEntry &= !(rule.id() instanceof LoopbackId);
+            }
             if (hasEntry != loopbackSwitches.get(number)) {
                 loopbackSwitches.set(number, hasEntry);
                 StoredLoopbackEntry stored =
