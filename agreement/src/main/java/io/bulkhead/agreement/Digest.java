@@ -61,7 +61,7 @@ final class Digest {
     }
 
     private void flushBuffer() {
-        state.hash.update(state.buffer.array(), 0, state.buffer.position());
+        state.hash.update(state.buffer.flip());
         state.buffer.clear();
     }
 

@@ -240,7 +240,11 @@ public final class DomainFixture {
                     .setTargetUs(10_000)
                     .setLimitUs(10_000));
         }
-        return Reserve.newBuilder().setFlowKey(flowKey).setRank(Ranks.REPAIR_COUNT).setRequest(request).build();
+        return Reserve.newBuilder()
+                .setFlowKey(flowKey)
+                .setRank(Ranks.REPAIR_COUNT)
+                .setRequest(request)
+                .build();
     }
 
     private static int encodeTerminal(int portOrEndpoint) {

@@ -1,9 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import java.util.stream.LongStream;
-import io.bulkhead.protocol.Reserve;
-import io.bulkhead.protocol.ReplyBatch;
-import io.bulkhead.protocol.allocation.ReserveWriter;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.LAST_SWITCH;
@@ -21,9 +17,13 @@ import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.QueueModel;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.ReplyBatch;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.allocation.ReserveWriter;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class HopTest {
@@ -104,7 +104,9 @@ class HopTest {
 
         domain.runUntilIdle(false, false);
         assertThat(domain.getAppliedSequence()).isEqualTo(domain.sequence);
-        assertThat(domain.collect(Report::getRepliesList).stream().mapToInt(ReplyBatch::getAnswerIndexesCount).sum())
+        assertThat(domain.collect(Report::getRepliesList).stream()
+                        .mapToInt(ReplyBatch::getAnswerIndexesCount)
+                        .sum())
                 .isEqualTo(1 + requestCount);
     }
 
