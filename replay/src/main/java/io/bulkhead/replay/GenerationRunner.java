@@ -31,6 +31,9 @@ final class GenerationRunner {
     /** Two followers with this backlog stop the ordering until they have caught up. */
     private static final long OVERLOAD_BACKLOG_BYTES = 64 << 20;
 
+    /** A decoded message can be 30 times as large, so the rest of a longer backlog stays encoded. */
+    private static final long MAX_DECODED_BACKLOG_BYTES = 4 << 20;
+
     private static final int BATCH_OVERHEAD_BYTES = 16 << 10;
 
     /** Below the least interval of the steps that a replica forces, which would otherwise queue beside the leader's. */
@@ -61,8 +64,8 @@ final class GenerationRunner {
     /** The time of the last batch at the previous {@link #checkBacklog}. */
     private volatile long checkedBatchTimeNs = Long.MIN_VALUE;
 
-    /** Belongs to the controller's thread. */
-    private @Nullable Execution execution;
+    /** Belongs to the controller's thread, except for {@link Execution#startDecoding}. */
+    private volatile @Nullable Execution execution;
 
     GenerationRunner(GenerationStart start, ReplayContext context, PeerEndpoint peers) {
         this.context = context;
@@ -102,6 +105,10 @@ final class GenerationRunner {
                         .sum();
         if (!hasEnded && backlogBytes.addAndGet(byteCount) > MAX_BACKLOG_BYTES) {
             fail("more than " + MAX_BACKLOG_BYTES + " bytes of batches wait for its controller");
+        }
+        Execution running = execution;
+        if (running != null && !hasEnded && backlogBytes.get() <= MAX_DECODED_BACKLOG_BYTES) {
+            running.startDecoding(batch);
         }
         boolean hasStep = !data.getOmitsStep();
         lastStepTimeNs = hasStep ? batch.timeNs() : lastStepTimeNs;

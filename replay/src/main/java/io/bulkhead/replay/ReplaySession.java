@@ -31,7 +31,7 @@ final class ReplaySession<I extends Message, O extends MessageLite> implements C
     private static final long LOSS_REPORT_LIFETIME_NS = TimeUnit.SECONDS.toNanos(30);
 
     /** The controller's thread decodes a smaller message faster than it hands it over. */
-    private static final int MIN_HELPER_MESSAGE_BYTES = 2 << 10;
+    static final int MIN_HELPER_MESSAGE_BYTES = 2 << 10;
 
     /** A child's larger message is decoded while the controller serves the others. */
     private static final int MAX_UNDEFERRED_BYTES = 1 << 20;
@@ -118,28 +118,59 @@ final class ReplaySession<I extends Message, O extends MessageLite> implements C
         acknowledgedBytes = Math.max(acknowledgedBytes, input.getAcknowledgedBytes());
     }
 
-    /** Starts to decode {@code bytes}, and returns the action that passes the message to the controller. */
-    Runnable prepareDelivery(ByteString bytes, Executor helpers) {
-        int maxBytes = endpoint.limits().maxMessageBytes();
-        if (bytes.size() > maxBytes) {
-            return () -> close("a message has " + bytes.size() + " bytes; the limit is " + maxBytes);
+    /** The decoding of one message. Any thread may create and start it. */
+    final class Decoding {
+        private final FutureTask<@Nullable I> task;
+        private final int byteCount;
+        private boolean isStarted;
+
+        Decoding(ByteString bytes) {
+            task = new FutureTask<>(() -> decodeMessage(bytes));
+            byteCount = bytes.size();
         }
-        FutureTask<@Nullable I> decoding = new FutureTask<>(() -> decodeMessage(bytes));
-        // A decoded message can be 30 times as large, so one that must wait for the allowance stays encoded.
-        if (bytes.size() >= MIN_HELPER_MESSAGE_BYTES && allowance.hasTokens(batchTimeNs)) {
-            helpers.execute(decoding);
+
+        void start(Executor helpers) {
+            if (!isStarted && byteCount >= MIN_HELPER_MESSAGE_BYTES && !isTooLarge()) {
+                isStarted = true;
+                helpers.execute(task);
+            }
         }
-        return () -> {
-            if (!isClosed) {
-                decoding.run();
-                I message = Futures.getUnchecked(decoding);
+
+        boolean belongsTo(ReplaySession<?, ?> session) {
+            return session == ReplaySession.this;
+        }
+
+        private boolean isTooLarge() {
+            return byteCount > endpoint.limits().maxMessageBytes();
+        }
+
+        /** Passes the message to the controller, on its thread. */
+        void deliverMessage() {
+            if (isTooLarge()) {
+                close("a message has " + byteCount + " bytes; the limit is "
+                        + endpoint.limits().maxMessageBytes());
+            } else if (!isClosed) {
+                task.run();
+                I message = Futures.getUnchecked(task);
                 if (message == null) {
                     close("a message is malformed");
                 } else {
-                    endpoint.handler().onMessage(this, message);
+                    endpoint.handler().onMessage(ReplaySession.this, message);
                 }
             }
-        };
+        }
+    }
+
+    /** Starts to decode {@code bytes} unless {@code started} does, and returns the action that passes the message to the controller. */
+    Runnable prepareDelivery(ByteString bytes, ReplaySession<?, ?>.@Nullable Decoding started, Executor helpers) {
+        // A decoded message can be 30 times as large, so one that must wait for the allowance stays encoded.
+        if (!allowance.hasTokens(batchTimeNs)) {
+            return new Decoding(bytes)::deliverMessage;
+        }
+        ReplaySession<?, ?>.Decoding decoding =
+                started != null && started.belongsTo(this) ? started : new Decoding(bytes);
+        decoding.start(helpers);
+        return decoding::deliverMessage;
     }
 
     /** Runs the action of an input of {@code byteCount} bytes after those of the earlier inputs. */

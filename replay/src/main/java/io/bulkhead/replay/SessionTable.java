@@ -1,5 +1,6 @@
 package io.bulkhead.replay;
 
+import com.google.common.collect.MapMaker;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -9,9 +10,9 @@ import io.bulkhead.attestation.wire.SessionInput;
 import io.bulkhead.transport.Identity;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import javax.security.auth.x500.X500Principal;
 
@@ -21,7 +22,12 @@ final class SessionTable {
     private final StateMachine.Factory factory;
     private final GroupAlarms alarms;
     private final Executor helpers;
-    private final Map<String, ReplaySession<?, ?>> sessionsByOrigin = new LinkedHashMap<>();
+    private final Map<String, ReplaySession<?, ?>> sessionsByOrigin = new ConcurrentHashMap<>();
+
+    /** Those of {@link #startDecoding}, by the input's identity. */
+    private final Map<SignedInput, ReplaySession<?, ?>.Decoding> decodings =
+            new MapMaker().weakKeys().makeMap();
+
     private final Map<String, Identity> identitiesByOrigin = new HashMap<>();
     private final Map<String, Allowance> allowancesByAccount = new HashMap<>();
     private final List<ReplaySession<?, ?>> openSessions = new ArrayList<>();
@@ -32,6 +38,21 @@ final class SessionTable {
         this.factory = factory;
         this.alarms = alarms;
         this.helpers = helpers;
+    }
+
+    /** Has helpers decode the large messages of a batch that waits for the controller. Thread-safe, and changes no result. */
+    void startDecoding(List<SignedInput> inputs) {
+        for (SignedInput input : inputs) {
+            ReplaySession<?, ?> session = sessionsByOrigin.get(input.getOrigin());
+            if (session != null
+                    && session.number == input.getSession()
+                    && input.getBody().size() >= ReplaySession.MIN_HELPER_MESSAGE_BYTES) {
+                ReplaySession<?, ?>.Decoding decoding =
+                        session.new Decoding(decodeBody(input).getMessage());
+                decoding.start(helpers);
+                decodings.put(input, decoding);
+            }
+        }
     }
 
     /** Makes two passes, so that helpers decode the later messages while the controller handles the first. */
@@ -95,6 +116,7 @@ final class SessionTable {
     }
 
     private void prepareInput(SignedInput input, long nowNs, List<Runnable> actions) {
+        ReplaySession<?, ?>.Decoding started = decodings.remove(input);
         ReplaySession<?, ?> session = sessionsByOrigin.get(input.getOrigin());
         if (session == null || session.number != input.getSession() || session.isClosed()) {
             return;
@@ -102,7 +124,7 @@ final class SessionTable {
         SessionInput body = decodeBody(input);
         actions.add(() -> session.countInput(body));
         if (body.hasMessage()) {
-            Runnable delivery = session.prepareDelivery(body.getMessage(), helpers);
+            Runnable delivery = session.prepareDelivery(body.getMessage(), started, helpers);
             actions.add(() ->
                     session.runInOrder(body.getMessage().size(), nowNs, () -> deliverMessage(session.peer, delivery)));
         } else if (body.hasCloseReason()) {

@@ -48,6 +48,7 @@ final class ReplayFixture
 
     final Replay replay;
     Executor controller = Runnable::run;
+    Executor helpers = Runnable::run;
     long lagMs;
     int stepCount;
     int backlogReportCount;
@@ -68,7 +69,11 @@ final class ReplayFixture
                         REPLICAS,
                         this,
                         this,
-                        new ReplayExecutors(task -> controller.execute(task), List.of(direct), direct, direct)),
+                        new ReplayExecutors(
+                                task -> controller.execute(task),
+                                List.of(direct),
+                                direct,
+                                task -> helpers.execute(task))),
                 peers);
         peers.onConnected(new GatewayConnection(), GATEWAY);
         Long2ObjectMap<ByteString> table = new Long2ObjectOpenHashMap<>();

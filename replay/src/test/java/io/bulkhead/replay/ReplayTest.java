@@ -237,6 +237,36 @@ final class ReplayTest {
     }
 
     @Test
+    void decodesTheFirst4MibOfABacklogBeforeTheControllerReachesThem() {
+        List<String> received = new ArrayList<>();
+        fixture.onRequest = (connection, text) -> received.add(text.strip());
+        Identity child = new Identity(Role.CONTROLLER, "north", "north-1");
+        fixture.addInput(child, SessionInput.newBuilder());
+        fixture.executeBatch(ByteString.EMPTY);
+        List<Runnable> backlog = new ArrayList<>();
+        List<Runnable> decodings = new ArrayList<>();
+        fixture.controller = backlog::add;
+        fixture.helpers = decodings::add;
+        List<String> texts = List.of("a", "b", "c", "d", "e", "f");
+
+        for (String text : texts) {
+            fixture.addInput(
+                    child,
+                    SessionInput.newBuilder()
+                            .setMessage(
+                                    StringValue.of(text + " ".repeat(900 << 10)).toByteString()));
+            fixture.executeBatch(ByteString.EMPTY);
+        }
+        assertThat(decodings).hasSize(4);
+
+        decodings.subList(1, 3).forEach(Runnable::run);
+        assertThat(received).isEmpty();
+        backlog.forEach(Runnable::run);
+        assertThat(received).isEqualTo(texts);
+        assertThat(decodings).hasSize(6);
+    }
+
+    @Test
     void largeMessageOfAChildDelaysOnlyItsOwnSession() {
         List<String> received = new ArrayList<>();
         fixture.onRequest = (connection, text) -> received.add(text.strip());
