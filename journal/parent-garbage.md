@@ -19,6 +19,7 @@ Equal code took 2.2 to 3.4 s on the controller's thread, so CPU times are compar
 | Promotion buffers of a fixed 4 KiB | *Offline,* simultaneous: scanning the cards of old objects took 53 to 142 ms in a collection, against 223 to 241. Copying took 230 to 420 ms in both. |
 | Helpers compute the size of a batch of requests | Not measured. *Real,* it had taken 19 ms of each controller's thread. |
 | Helpers decode a batch's large messages while it waits for the controller | Not measured. *Real,* decoding had taken 81 ms of each controller's thread, without its waits. |
+| Gateways have output threads of their own | Not measured. *Real,* one thread had encoded 190 ms of a gateway's records between the commands of a quarter of the domains. |
 | `IdleCollector` empties the eden in quiet times | *Offline:* the storm had no collection, where it had had one of 290 to 370 ms in most runs. It costs the zeroing of up to 1.3 GB, and a short pause, after each 320 MiB of quiet garbage. |
 
 ## Wrong guesses
@@ -41,4 +42,4 @@ An [earlier idle collection](unplanned-cut.md#the-design-that-lost-no-collection
 
 - The searches' profile is flat, and mostly first reads of a negotiation, its answers and its flow's paths on another core. Their time fell by a fifth, not by the half that was the aim.
 - Before the cut, the agreement and its I/O take 1.8 cores in all: system calls, TLS and ECDSA for up to 100 batches a second. No part is above an eighth.
-- A published record is still encoded for the log and again for each gateway: 0.85 core-seconds in a storm, on threads that no reroute waits for.
+- A published record is still encoded for the log and again for each gateway, which takes 0.85 to 1.3 core-seconds in a storm.

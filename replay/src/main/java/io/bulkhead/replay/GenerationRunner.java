@@ -205,9 +205,18 @@ final class GenerationRunner {
 
     private void addOutputs(Execution.Outputs added) {
         added.outputs().stream()
-                .collect(Collectors.groupingBy(
-                        output -> Math.floorMod(output.origin().hashCode(), gates.size())))
+                .collect(Collectors.groupingBy(this::selectGate))
                 .forEach((index, outputs) -> gates.get(index).addOutputs(outputs, added.requiredCount()));
+    }
+
+    /** A storm's records take a gateway's thread 200 ms to encode, for which no child's commands may wait. */
+    private int selectGate(PendingOutput output) {
+        int gatewayGateCount = gates.size() / 3;
+        int childGateCount = gates.size() - gatewayGateCount;
+        int hash = output.origin().hashCode();
+        return output.isForGateway() && gatewayGateCount > 0
+                ? childGateCount + Math.floorMod(hash, gatewayGateCount)
+                : Math.floorMod(hash, childGateCount);
     }
 
     private void measureAnnouncements(OrderedBatch batch, LeaderData data) {

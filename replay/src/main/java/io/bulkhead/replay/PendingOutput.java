@@ -6,7 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** An output whose {@code message}, if it has one, is not encoded yet. */
 record PendingOutput(
-        String origin, Output.Builder header, @Nullable MessageLite message) {
+        String origin,
+        boolean isForGateway,
+        Output.Builder header,
+        @Nullable MessageLite message) {
     Output encode() {
         return message == null
                 ? header.build()

@@ -225,6 +225,6 @@ final class ReplaySession<I extends Message, O extends MessageLite> implements C
 
     private void addOutput(Output.Builder header, @Nullable MessageLite message) {
         header.setSession(number).setSequence(outputCount++).setInputCount(inputCount);
-        outbox.accept(new PendingOutput(origin, header, message));
+        outbox.accept(new PendingOutput(origin, peer.role() == Role.GATEWAY, header, message));
     }
 }
