@@ -289,21 +289,24 @@ public final class SwitchAdmission {
                 boolean fitsAlone = claimSegment(leg.getEndSwitch(), new ArrayList<>());
                 return FullSwitches.excludeTerminals(interior.graph, request, end, !isReverse, true, fitsAlone);
             }
-            if (needsStreamEntry(reserve, leg, start, end)
-                    && !claimSegment(leg.getEndSwitch(), new ArrayList<>(claimed))) {
+            if (!admitStream(reserve, leg, start, end, claimed)) {
                 return FullSwitches.excludeTerminals(interior.graph, request, end, true, false, false);
             }
         }
         return null;
     }
 
-    /** A flow's paths share that entry, so it is not added to what they have claimed. */
-    private boolean needsStreamEntry(ReserveRow reserve, Leg leg, int start, int end) {
-        return reserve.template().hasStream()
-                && Terminal.isEndpoint(end)
-                && (leg.getLinkCount() > 0 || !Terminal.isEndpoint(start))
-                && !streams.hasEntry(new StreamTable.Delivery(
-                        Terminal.getNumber(end), reserve.template().getStream()));
+    /** A flow's paths share their stream's entry, so it is not added to what they have {@code claimed}. */
+    private boolean admitStream(ReserveRow reserve, Leg leg, int start, int end, List<Resource> claimed) {
+        if (!reserve.template().hasStream()
+                || !Terminal.isEndpoint(end)
+                || (leg.getLinkCount() == 0 && Terminal.isEndpoint(start))) {
+            return true;
+        }
+        StreamTable.Delivery delivery = new StreamTable.Delivery(
+                Terminal.getNumber(end), reserve.template().getStream());
+        return streams.hasEntry(delivery)
+                || (streams.canDeliver(delivery) && claimSegment(leg.getEndSwitch(), new ArrayList<>(claimed)));
     }
 
     private boolean holdIngress(long flowKey, @Nullable IngressFlow flow, int switchNumber, int pathCount) {

@@ -27,7 +27,7 @@ public final class DomainContext {
     public final DisplacedTraffic displacedTraffic;
     public final Neighbours neighbours;
     public final LegTable legs;
-    public final StreamTable streams = new StreamTable(this);
+    public final StreamTable streams = new StreamTable(this, DataPlane.STREAM_COUNT);
     public final SwitchResources switchResources;
     public final SwitchAdmission admission;
     public final HoldTable holds;

@@ -2,6 +2,8 @@ package io.bulkhead.controller.domain.state;
 
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_STREAMS;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import io.bulkhead.controller.domain.StoredStream;
 import io.bulkhead.model.EthernetHeader;
@@ -12,9 +14,11 @@ import io.bulkhead.openflow.RuleId.StreamId;
 import io.bulkhead.replication.StoreContents;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +29,11 @@ public final class StreamTable {
     /** What the last hops and local flows that share an entry have in common. */
     public record Delivery(int endpoint, EthernetHeader header) {}
 
+    /** Neither an endpoint's number nor a stream's, so its frames are dropped. */
+    private static final int NO_STREAM = DataPlane.FIRST_STREAM - 1;
+
     private final DomainContext context;
+    private final int numberCount;
     private final Map<Delivery, StreamRule> rules = new HashMap<>();
 
     /** By {@link #getKey}. */
@@ -33,11 +41,19 @@ public final class StreamTable {
 
     private final Map<Delivery, Integer> userCounts = new HashMap<>();
 
+    /** Has a switch's number once for each of its entries. */
+    private final Multiset<Integer> entrySwitches = HashMultiset.create();
+
+    /** Those that have a user, and whose switch has no free number. */
+    private final Set<Delivery> waitingDeliveries = new LinkedHashSet<>();
+
     /** An entry outlasts its last user by the drain time. */
     private final Map<Delivery, Long> unusedSinceNs = new LinkedHashMap<>();
 
-    StreamTable(DomainContext context) {
+    /** @param numberCount the limit of each switch's streams */
+    public StreamTable(DomainContext context, int numberCount) {
         this.context = context;
+        this.numberCount = numberCount;
     }
 
     private static long getKey(int switchNumber, int stream) {
@@ -67,11 +83,10 @@ public final class StreamTable {
     /** A new entry is confirmed before any later move. Null stands for no stream, here and below. */
     public void acquire(@Nullable Delivery delivery) {
         if (delivery != null) {
-            if (!rules.containsKey(delivery)) {
-                addRule(createRule(delivery));
+            userCounts.merge(delivery, 1, Integer::sum);
+            if (!rules.containsKey(delivery) && tryAddRule(delivery)) {
                 context.pipeline.addEarlyChange(() -> {});
             }
-            userCounts.merge(delivery, 1, Integer::sum);
             unusedSinceNs.remove(delivery);
         }
     }
@@ -79,16 +94,20 @@ public final class StreamTable {
     public void release(@Nullable Delivery delivery) {
         if (delivery != null && userCounts.merge(delivery, -1, Integer::sum) == 0) {
             userCounts.remove(delivery);
-            unusedSinceNs.put(delivery, context.environment.getTimeNs());
+            if (!waitingDeliveries.remove(delivery)) {
+                unusedSinceNs.put(delivery, context.environment.getTimeNs());
+            }
         }
     }
 
     /** Returns {@code start} with the number of an acquired {@code delivery} in place of its endpoint's. */
     public LegStart redirectLeg(LegStart start, @Nullable Delivery delivery) {
-        StreamRule rule = delivery == null || start.routeLabel() != DataPlane.NO_LABEL ? null : rules.get(delivery);
-        return rule == null
-                ? start
-                : new LegStart(DataPlane.NO_LABEL, rule.stream(), start.segmentLabel(), start.outPort());
+        if (delivery == null || start.routeLabel() != DataPlane.NO_LABEL) {
+            return start;
+        }
+        StreamRule rule = rules.get(delivery);
+        return new LegStart(
+                DataPlane.NO_LABEL, rule == null ? NO_STREAM : rule.stream(), start.segmentLabel(), start.outPort());
     }
 
     public @Nullable Delivery findDelivery(int switchNumber, int stream) {
@@ -100,11 +119,17 @@ public final class StreamTable {
         return rules.containsKey(delivery) && !isRejected(delivery);
     }
 
+    /** Returns whether {@code delivery} has a number, or its switch a free one. */
+    public boolean canDeliver(Delivery delivery) {
+        return rules.containsKey(delivery) || entrySwitches.count(getSwitch(delivery.endpoint)) < numberCount;
+    }
+
     /** Returns whether the endpoint's switch lacks the entry. No probe would show that. */
     public boolean isRejected(@Nullable Delivery delivery) {
         StreamRule rule = delivery == null ? null : rules.get(delivery);
-        return rule != null
-                && context.switchResources.getCapacity(getSwitch(rule.endpoint())).rejectedRules().stream()
+        return rule == null
+                ? waitingDeliveries.contains(delivery)
+                : context.switchResources.getCapacity(getSwitch(rule.endpoint())).rejectedRules().stream()
                         .anyMatch(rejected -> rejected.id().equals(new StreamId(rule.stream())));
     }
 
@@ -120,7 +145,8 @@ public final class StreamTable {
                 Delivery displaced = deliveries.get(getKey(actual));
                 addRule(actual);
                 if (displaced != null) {
-                    addRule(createRule(displaced));
+                    rules.remove(displaced);
+                    tryAddRule(displaced);
                 }
                 isRenumbered |= logged != null || displaced != null;
             }
@@ -139,7 +165,18 @@ public final class StreamTable {
                 }
                 return isDrained;
             });
+            waitingDeliveries.stream().filter(this::canDeliver).toList().forEach(this::tryAddRule);
         }
+    }
+
+    private boolean tryAddRule(Delivery delivery) {
+        boolean canDeliver = canDeliver(delivery);
+        if (canDeliver) {
+            addRule(createRule(delivery));
+        } else if (unusedSinceNs.remove(delivery) == null) {
+            waitingDeliveries.add(delivery);
+        }
+        return canDeliver;
     }
 
     /** Starts from a hash, so that late packets, and those of an unread switch, hardly meet another stream's entry. */
@@ -154,8 +191,8 @@ public final class StreamTable {
         return new StreamRule(toStream(index), delivery.endpoint, delivery.header);
     }
 
-    private static int toStream(int index) {
-        return DataPlane.FIRST_STREAM + index % DataPlane.STREAM_COUNT;
+    private int toStream(int index) {
+        return DataPlane.FIRST_STREAM + index % numberCount;
     }
 
     private void addRule(StreamRule rule) {
@@ -172,7 +209,10 @@ public final class StreamTable {
     private void putRule(StreamRule rule) {
         Delivery delivery = new Delivery(rule.endpoint(), rule.header());
         rules.put(delivery, rule);
-        deliveries.put(getKey(rule), delivery);
+        waitingDeliveries.remove(delivery);
+        if (deliveries.put(getKey(rule), delivery) == null) {
+            entrySwitches.add(getSwitch(rule.endpoint()));
+        }
         if (!userCounts.containsKey(delivery)) {
             unusedSinceNs.put(delivery, context.environment.getTimeNs());
         }
@@ -181,6 +221,7 @@ public final class StreamTable {
 
     private void removeRule(StreamRule rule) {
         rules.remove(deliveries.remove(getKey(rule)));
+        entrySwitches.remove(getSwitch(rule.endpoint()));
         context.dataPlane.removeStream(rule);
         context.pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_STREAMS, getKey(rule), null));
     }
