@@ -3,17 +3,21 @@ package io.bulkhead.simulator;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.AuditRecord;
+import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Orphan;
 import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.ReadAudit;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
@@ -164,6 +168,40 @@ class RestoredRequestsTest {
         assertInstalled(renamed);
         assertThat(chain.getRecord(stored).getState()).isEqualTo(FlowState.DELETED);
         assertRecovered();
+    }
+
+    @Test
+    void putThatDeletesARenamedFlowAuditsTheDelete() throws InvalidProtocolBufferException {
+        start(false);
+        FlowSpec stored = chain.putFlow(chain.createFlow("a", "c"), 500);
+        getParent().saveBackup();
+        chain.liar.getScript("a").commandFilter =
+                commands -> commands.toBuilder().clearDeletions().build();
+        chain.deleteFlow(stored, 1_000);
+        FlowSpec renamed = chain.putFlow(stored.toBuilder().setId("renamed"), 1_000);
+        restoreParent();
+        List<LeaderMessage> replies = new ArrayList<>();
+
+        GatewayMessage.Builder put = GatewayMessage.newBuilder()
+                .setCaller(Caller.newBuilder().setName("alice").setIdempotencyKey(-1))
+                .setSubmit(
+                        Submit.newBuilder().addChanges(FlowChange.newBuilder().setPut(renamed)));
+        chain.cluster.getOperator().sendRequest(put, reply -> {});
+        chain.runForMs(500);
+        chain.cluster
+                .getOperator()
+                .sendRequest(
+                        GatewayMessage.newBuilder()
+                                .setReadAudit(ReadAudit.newBuilder().setBeforeSequence(Long.MAX_VALUE)),
+                        replies::add);
+        chain.runForMs(500);
+
+        AuditRecord record = AuditRecord.parseFrom(
+                replies.get(0).getAuditPage().getEntries(0).getRecord());
+        assertThat(record.getActor()).isEqualTo("alice");
+        assertThat(record.getItemsList())
+                .map(item -> item.getAction() + " " + item.getSubject())
+                .containsExactly("flow.delete " + stored.getId(), "flow.put renamed");
     }
 
     @ParameterizedTest

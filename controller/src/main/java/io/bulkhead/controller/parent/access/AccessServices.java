@@ -270,6 +270,7 @@ public final class AccessServices {
         for (int index = 0; index < outcomes.size(); index++) {
             Outcome outcome = outcomes.get(index);
             if (outcome.getCode() == Outcome.Code.ACCEPTED && (request.hasSubmit() || caller.hasAuditItem())) {
+                record.addAllItems(outcome.getSideEffectsList());
                 record.addItems(
                         request.hasSubmit()
                                 ? describeChange(request.getSubmit().getChanges(index), outcome.getRevision())

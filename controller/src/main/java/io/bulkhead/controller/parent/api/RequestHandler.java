@@ -168,8 +168,15 @@ public final class RequestHandler {
             overlay.putFlow(spec);
             return buildAcceptance(0);
         }
-        replacedIds.forEach(engine.requests::deleteRequest);
-        return buildAcceptance(engine.requests.putRequest(spec));
+        Outcome.Builder outcome = Outcome.newBuilder();
+        for (String id : replacedIds) {
+            outcome.addSideEffectsBuilder()
+                    .setAction("flow.delete")
+                    .setSubject(id)
+                    .setDetail("replaced by " + spec.getId())
+                    .setRevision(engine.requests.deleteRequest(id));
+        }
+        return outcome.setRevision(engine.requests.putRequest(spec)).build();
     }
 
     /**
