@@ -19,10 +19,14 @@ import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.SwitchNode;
+import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +78,46 @@ class RefusedPutTest {
         TestNetworks.installFlow(simulation, flow);
 
         assertPathsOf(flow);
+    }
+
+    /** A child lists its request for an orphan after a restore, and repairs a local flow by it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withdrawalOfOnePathSendsTheRequestWithItsOwnRevision(boolean hasRegion) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                hasRegion ? Map.of("a", "west") : Map.of(),
+                "200/1000 a b e",
+                "900 a c e",
+                "100 a a",
+                "100 e e");
+        Map<Long, Set<FlowSpec>> specsByRevision = new HashMap<>();
+        FlowSpec.Builder flow = fixture.createFlow("a", "e")
+                .setBandwidthKbps(800)
+                .setPreemptible(true)
+                .addDiversity(Diversity.LINK);
+        fixture.liar.getScript("a").commandFilter = commands -> {
+            commands.getIngressesList()
+                    .forEach(ingress -> specsByRevision
+                            .computeIfAbsent(ingress.getRevision(), unused -> new HashSet<>())
+                            .add(ingress.getSpec()));
+            return commands;
+        };
+        long revision = fixture.getRecord(fixture.putFlow(flow, 1_000)).getRevision();
+        FlowSpec refused = fixture.putFlow(flow.setMaxLatencyUs(1), 3_000);
+
+        FlowSpec urgent = fixture.putFlow(
+                fixture.createFlow("a", "e")
+                        .setBandwidthKbps(800)
+                        .setPriority(7)
+                        .addExcludeDomains("c"),
+                5_000);
+
+        assertThat(fixture.isRoutedThrough(urgent, "b")).isTrue();
+        assertThat(fixture.isRoutedThrough(refused, "c")).isTrue();
+        assertThat(fixture.getRecord(refused).getState()).isEqualTo(FlowState.REFUSED);
+        assertThat(fixture.getRecord(refused).getPathsRevision()).isEqualTo(revision);
+        assertThat(specsByRevision.values()).allMatch(specs -> specs.size() == 1);
     }
 
     /** The refused put would make the flow on the full link preemptible, or less urgent than the other. */

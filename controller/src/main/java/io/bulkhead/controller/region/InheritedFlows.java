@@ -342,7 +342,11 @@ final class InheritedFlows implements RouteTable.Listener {
             return;
         }
         requests.consumeHold(flow.key);
-        engine.requests.commitInheritedPaths(flow, keptPaths, records, nowNs);
+        if (offer.hasPathsRevision()) {
+            engine.requests.keepInheritedPaths(flow, keptPaths, offer.getPathsRevision());
+        } else {
+            engine.requests.commitInheritedPaths(flow, keptPaths, records, nowNs);
+        }
     }
 
     /** Returns null if the path's route does not start at the flow's ingress, or has failed. */

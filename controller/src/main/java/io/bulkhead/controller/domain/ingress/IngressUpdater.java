@@ -165,7 +165,8 @@ public final class IngressUpdater {
             if (versions.isEmpty()) {
                 return;
             }
-            if (isAdmitted && adoptPaths(flow, versions, newPaths, ingress.getRevision())) {
+            long revision = ingress.hasPathsRevision() ? ingress.getPathsRevision() : ingress.getRevision();
+            if (isAdmitted && adoptPaths(flow, versions, newPaths, revision)) {
                 flow.adoptedVersions = versions;
             }
         });

@@ -74,7 +74,17 @@ final class Committer {
 
     /** Has the ingress remove every path but {@code keptPaths}. */
     void keepPaths(Flow direction, List<Path> keptPaths) {
-        commitPaths(direction, direction.getSpec(), direction.getPathsRevision(), keptPaths, List.of());
+        keepPaths(direction, keptPaths, direction.getPathsRevision());
+    }
+
+    /** Only the latest request is known, and it may be later than {@code pathsRevision}. */
+    void keepPaths(Flow direction, List<Path> keptPaths, long pathsRevision) {
+        sendIngress(
+                direction,
+                beginCommit(direction, direction.getSpec(), pathsRevision, keptPaths, List.of())
+                        .setRevision(direction.getRevision())
+                        .setPathsRevision(pathsRevision)
+                        .setWithdrawsPaths(keptPaths.isEmpty()));
     }
 
     private static List<Path> findSameVersions(Flow direction, List<Path> paths) {

@@ -171,6 +171,12 @@ public final class Requests {
         context.requests.completeDelete(flow);
     }
 
+    /** As {@link #commitInheritedPaths}, for a commit that only reorders or withdraws paths of {@code pathsRevision}. */
+    public void keepInheritedPaths(Flow flow, List<Path> keptPaths, long pathsRevision) {
+        context.schedule.invalidateFlow(flow);
+        committer.keepPaths(flow, keptPaths, pathsRevision);
+    }
+
     /** Passes a commit of a region's parent on to the flow's ingress, which must have answered all earlier ones. */
     public void commitInheritedPaths(Flow flow, List<Path> keptPaths, List<PathRecord> newPaths, long nowNs) {
         context.schedule.invalidateFlow(flow);
