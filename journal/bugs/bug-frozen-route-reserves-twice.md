@@ -7,7 +7,8 @@
 **Cause.** The search credits a flow with its own reservation, but a frozen route got no command, and kept its whole rate.
 
 **Fix.** `HopReduction` lowers a frozen route's hops by each path that has left it, if the source's survey had that path or an update was credited with it. A path that only the old log has lowers nothing, since the hops may have lost it before the survey.
-That memory ends with the leader: a failover during the move left both reservations. So a hop is also limited to its known paths and its listed orphans, if their source is intact and has read every switch.
+That memory ends with the leader: a failover during the move left both reservations. So a hop is also limited to its known paths and its listed orphans, if their source has read every switch.
+At first that excluded a source that had lost its requests. In the top group it need not: such an orphan keeps the rate of its meter until a put gives it another path.
 
 **Cost.** None measured.
 
@@ -16,4 +17,4 @@ That memory ends with the leader: a failover during the move left both reservati
 **Rejected, by reasoning.** Without the credit, the takeover of an orphan on a full link would be refused. A floor at the listed orphans' bandwidth would let a liar keep both routes by inventing orphans.
 A logged reduction could return with a backup, and throttle later flows.
 
-**Open.** Both reservations stay if the parent's controller restarts during the move, while the source has an unread switch or has lost its requests.
+**Open.** Both reservations stay if the parent's controller restarts during the move, while the source has an unread switch, whose orphans may need any rate. A region's own routes also keep both until its parent has assigned the flows.

@@ -14,7 +14,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A flow that leaves a route with an orphan takes its reservation along, and the orphan keeps its own. */
 class FrozenRouteTest {
@@ -76,7 +75,6 @@ class FrozenRouteTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void failoverReservesNothingTwiceForASourceWithoutRequests() {
         start(false);
         getParent().saveBackup();

@@ -10,7 +10,9 @@ import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.MeterLimit;
 import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.QueueModel;
 import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hello;
@@ -46,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 public final class ChildSurveys {
     private static final int MAX_PATH_COUNT = 2;
 
+    /** A flow of this bandwidth may have a hop that shows 1 kbit/s, if the hop's meter is throttled or of an earlier release. */
+    private static final int MAX_KBPS_AT_LEAST_RATE = 8;
+
     private static final int MIN_ENTRY_LIMIT = 160_000;
 
     /** A request, a status, and a hop for each of two paths. */
@@ -77,13 +82,16 @@ public final class ChildSurveys {
         private final RouteRecord.Builder route;
         private boolean isComplete;
 
+        /** One of its hops has lost its last flow, and passes only the packets that were queued. */
+        private boolean isRetired;
+
         private Trace(int label) {
             route = RouteRecord.newBuilder().setLabel(label);
         }
 
-        /** Returns whether its packets are dropped at a port that is read. */
+        /** Returns whether its packets are dropped at a port that is read, or will be once its route has drained. */
         public boolean isBroken() {
-            return !isComplete && unreadChild == null;
+            return isRetired || (!isComplete && unreadChild == null);
         }
 
         public @Nullable RouteRecord findRoute() {
@@ -314,7 +322,12 @@ public final class ChildSurveys {
     public Trace traceRoute(Child source, SurveyedPath path) {
         Trace trace = new Trace(path.getRouteLabel());
         if (!source.isRegion) {
-            return followExit(trace, source.number, path.getExitPort());
+            followExit(trace, source.number, path.getExitPort());
+            // A hop that was adopted from its switch shows only its rate.
+            trace.isRetired |= trace.minRateKbps == 1
+                    && path.getBandwidthKbps() > MAX_KBPS_AT_LEAST_RATE
+                    && trace.hops.stream().noneMatch(this::isEntryUnread);
+            return trace;
         }
         SurveyedHop prefix = getHops(source.number).get(path.getRouteLabel(), Route.NO_PORT);
         if (prefix == null) {
@@ -345,6 +358,9 @@ public final class ChildSurveys {
         Hop hop = surveyed.getHop();
         trace.hops.add(new RetainedHops.Key(domain, hop));
         trace.minRateKbps = Math.min(trace.minRateKbps, hop.getRateKbps());
+        trace.isRetired |= QueueModel.getReservedKbps(
+                        hop.getRateKbps(), new MeterLimit(hop.getFlowRateKbps(), hop.getFlowBurstKbit()))
+                == 0;
         trace.route.setQueueClass(hop.getQueueClass());
         if (!hop.hasEndpoint()) {
             return followExit(trace, domain, surveyed.getExitPort());

@@ -60,8 +60,12 @@ final class HopRetainer {
         limitRetainedHops(uncertainSources);
     }
 
-    /** Only a child that has all its requests, and whose switches confirm them, knows the bandwidths of the lost paths. */
+    /**
+     * A lost path's bandwidth counts once its switch confirms it. One that is known only from its meter can rise when a region's
+     * parent assigns its request; an orphan keeps it.
+     */
     private void limitRetainedHops(BitSet uncertainSources) {
+        boolean isRegion = context.parent.topology().getInventory().hasOutsideDomain();
         BitSet inexactSources = (BitSet) uncertainSources.clone();
         Map<List<RetainedHops.Key>, MeterLimit> limitsByRoute = new LinkedHashMap<>();
         for (Child child : context.children.getAll()) {
@@ -69,7 +73,7 @@ final class HopRetainer {
             Map<List<Integer>, List<RetainedHops.Key>> hopsByStart = new HashMap<>();
             for (SurveyedFlow flow : pendingFlows.apply(child)) {
                 Ingress request = flow.getRequest();
-                if (request.getRevision() == 0 || unconfirmedKeys.contains(request.getFlowKey())) {
+                if ((request.getRevision() == 0 && isRegion) || unconfirmedKeys.contains(request.getFlowKey())) {
                     inexactSources.set(child.number);
                 }
                 for (SurveyedPath path : flow.getPathsList()) {
