@@ -11,6 +11,8 @@
 | With over 16 full links in one leg, victims were cut off again and again. | A reply's overbookings were cut at 16. | The limit is 1,024, and a longer reply fails the trial before any withdrawal. |
 
 **Open.** A new diverse flow displaces another for its second path, although the manual says that a standby displaces nothing. Such a flow forwards nothing until it has both.
+Giving it no trial passed the pinned test, and failed `COMPLETENESS` in 7 of the fixed seeds of `RandomScenarioTest`, whose checker requires that preemption. So the manual's two rules conflict for such a flow:
+it has no path at all, and takes only a pair. The change was undone.
 On a link above its limit, one trial now frees the operator's excess as well as the urgent flow's bandwidth, as several did before.
 
 **Cost.** While preemptible flows exist, the two further reasons can show up to 1 s later.

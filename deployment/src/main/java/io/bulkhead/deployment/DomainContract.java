@@ -1,5 +1,7 @@
 package io.bulkhead.deployment;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.bulkhead.model.Contract;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.network.Contracts;
@@ -10,7 +12,14 @@ import java.util.Objects;
 
 /** The file in which an external domain gives the parent's operator its {@link Contract}. It names no interior element. */
 public record DomainContract(
-        String domain, List<String> linkIds, List<Integer> latencyFloorsUs, List<Long> bandwidthCeilingsKbps) {
+        String domain,
+        List<String> linkIds,
+        List<Integer> latencyFloorsUs,
+        List<Long> bandwidthCeilingsKbps,
+        boolean listsSrlgs,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
+        List<Integer> srlgHashes) {
     public DomainContract {
         if (linkIds.stream().anyMatch(Objects::isNull)
                 || !linkIds.equals(linkIds.stream().sorted().distinct().toList())) {
@@ -26,7 +35,9 @@ public record DomainContract(
                 inventory.getId(),
                 contract.getLinkIdsList(),
                 contract.getLatencyFloorsUsList(),
-                contract.getBandwidthCeilingsKbpsList());
+                contract.getBandwidthCeilingsKbpsList(),
+                contract.getListsSrlgs(),
+                contract.getSrlgHashesList());
     }
 
     static DomainContract readFile(Path file, String domain) throws IOException {
@@ -42,6 +53,8 @@ public record DomainContract(
                 .addAllLinkIds(linkIds)
                 .addAllLatencyFloorsUs(latencyFloorsUs)
                 .addAllBandwidthCeilingsKbps(bandwidthCeilingsKbps)
+                .setListsSrlgs(listsSrlgs)
+                .addAllSrlgHashes(srlgHashes)
                 .build();
     }
 

@@ -6,12 +6,12 @@ import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
-import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.Fabric;
@@ -205,16 +205,58 @@ class FalseRefusalTest {
         return fixture.isForwarding(inner);
     }
 
-    /** A true claim is the same message, so the member cannot show as installed. */
+    /** The first member crosses x, and the second needs the duct. The claim may be true, so the first cannot show as installed. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void falseSharedSrlgDisconnectsNoOtherGroupMember(boolean hasRegion) {
-        assertThat(putSecondMember(false, hasRegion).getState()).isEqualTo(FlowState.INSTALLED);
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void falseSharedSrlgRefusesNoOtherGroupMember(boolean hasRegion, boolean isPinned) {
+        ChainFixture fixture = createDuctFixture(hasRegion, "200 a x e");
+        FlowSpec first = fixture.putFlow(createMember(fixture).setPinned(isPinned), 1_000);
+        checkState(fixture.isRoutedThrough(first, "x"));
+        fixture.repeatTask(5, () -> assertThat(fixture.isForwarding(first)).isTrue());
 
-        FlowRecord member = putSecondMember(true, hasRegion);
+        FlowSpec second =
+                fixture.putFlow(createMember(fixture).setPinned(isPinned).addExcludeDomains("x"), 1_000);
 
-        assertThat(member.getState()).isEqualTo(FlowState.REFUSED);
-        assertThat(member.getRefusal().getReason()).isEqualTo(RefusalReason.NO_DIVERSE_PATH);
+        for (boolean restartsParent : new boolean[] {true, false}) {
+            for (int index = 0; index < 100; index++) {
+                assertThat(fixture.getRecord(second).getState()).isEqualTo(FlowState.INSTALLED);
+                assertThat(fixture.isForwarding(second)).isTrue();
+                fixture.runForMs(100);
+            }
+            assertThat(fixture.getRecord(first).getState()).isEqualTo(FlowState.REFUSED);
+            if (restartsParent) {
+                fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 0, true);
+            }
+        }
+        // x was quarantined for naming the duct in answer to a request that excludes it.
+        fixture.liar.getScript("x").reportFilter = report -> report;
+        fixture.cluster.getOperator().releaseDomain("x");
+        fixture.deleteFlow(second, 5_000);
+        assertThat(fixture.getRecord(first).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
+    /** The claim may be true, and the contract out of date. */
+    @Test
+    void memberAvoidsAnUncontractedSrlgIfItCan() {
+        ChainFixture fixture = createDuctFixture(false, "200 a x e", "900 a d e");
+        FlowSpec first = fixture.putFlow(createMember(fixture), 1_000);
+
+        FlowSpec second = fixture.putFlow(createMember(fixture), 5_000);
+
+        assertThat(fixture.isRoutedThrough(second, "d")).isTrue();
+        assertThat(fixture.getRecord(first).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
+    @Test
+    void memberThatNeedsAContractedSrlgDisplacesNoOther() {
+        ChainFixture fixture = createDuctFixture(false, "200/1000000/duct a x e");
+        FlowSpec first = fixture.putFlow(createMember(fixture), 1_000);
+
+        FlowSpec second = fixture.putFlow(createMember(fixture), 5_000);
+
+        assertThat(fixture.isForwarding(second)).isTrue();
+        assertThat(fixture.getRecord(second).getRefusal().getReason()).isEqualTo(RefusalReason.NO_DIVERSE_PATH);
+        assertThat(fixture.getRecord(first).getState()).isEqualTo(FlowState.INSTALLED);
     }
 
     /** Both members need the link inside a, and the first can never verify its path. */
@@ -230,33 +272,21 @@ class FalseRefusalTest {
         assertThat(fixture.isForwarding(second)).isTrue();
     }
 
-    /** The first member crosses x, and the second needs the duct. */
-    private static FlowRecord putSecondMember(boolean claimsDuct, boolean hasRegion) {
+    /** The links of c are in a duct, which x names on each of its legs. */
+    private static ChainFixture createDuctFixture(boolean hasRegion, String... otherChains) {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST,
                 hasRegion ? Map.of("x", "middle", "c", "middle") : Map.of(),
-                "200 a x e",
-                "400/1000000/duct a c e");
-        if (claimsDuct) {
-            fixture.liar.getScript("x").reportFilter = report -> {
-                Report.Builder forged = report.toBuilder();
-                forged.getRepliesBuilderList()
-                        .forEach(batch -> batch.getAnswersBuilderList().stream()
-                                .flatMap(answer -> answer.getLegsBuilderList().stream())
-                                .forEach(leg -> leg.addSharedSrlgs(0)));
-                return forged.build();
-            };
-        }
-        FlowSpec first = fixture.putFlow(createMember(fixture), 1_000);
-        checkState(fixture.isRoutedThrough(first, "x"));
-        FlowSpec second = fixture.putFlow(createMember(fixture).addExcludeDomains("x"), 5_000);
-        assertThat(fixture.isForwarding(second)).isTrue();
-        assertThat(fixture.getRecord(first).getState()).isEqualTo(FlowState.INSTALLED);
-        FlowRecord record = fixture.getRecord(second);
-
-        fixture.deleteFlow(first, 5_000);
-        assertThat(fixture.getRecord(second).getState()).isEqualTo(FlowState.INSTALLED);
-        return record;
+                ObjectArrays.concat(otherChains, "400/1000000/duct a c e"));
+        fixture.liar.getScript("x").reportFilter = report -> {
+            Report.Builder forged = report.toBuilder();
+            forged.getRepliesBuilderList()
+                    .forEach(batch -> batch.getAnswersBuilderList().stream()
+                            .flatMap(answer -> answer.getLegsBuilderList().stream())
+                            .forEach(leg -> leg.addSharedSrlgs(0)));
+            return forged.build();
+        };
+        return fixture;
     }
 
     private static FlowSpec.Builder createMember(ChainFixture fixture) {

@@ -7,12 +7,19 @@ import io.bulkhead.model.DomainInventoryOrBuilder;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.SharedSrlg;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Computes and reads the latency floors and bandwidth ceilings between a child's ports. */
+/** Computes and reads the latency floors and bandwidth ceilings between a child's ports, and its SRLGs. */
 public final class Contracts {
     /** No flow asks for more. */
     static final long UNLIMITED_KBPS = FlowSpecs.MAX_BANDWIDTH_KBPS;
@@ -26,15 +33,45 @@ public final class Contracts {
             graph.addEdge(
                     link.getSwitchA(), link.getSwitchB(), link.getLatencyUs(), LinkCapacities.getReservableKbps(link));
         }
-        return graph.computeContract();
+        Stream<String> sharedIds = listSrlgIds(
+                domain.getSharedSrlgsList(),
+                domain.getLinksList().stream().flatMap(link -> link.getSharedSrlgsList().stream()));
+        Stream<String> privateIds = domain.getLinksList().stream()
+                .flatMap(link -> link.getPrivateSrlgsList().stream())
+                .map(domain::getPrivateSrlgs);
+        return addSrlgs(
+                graph.computeContract(), Stream.concat(sharedIds, privateIds).map(Contracts::hashSrlgId));
+    }
+
+    private static Stream<String> listSrlgIds(List<SharedSrlg> srlgs, Stream<Integer> numbers) {
+        Set<Integer> selected = numbers.collect(Collectors.toSet());
+        return srlgs.stream()
+                .filter(srlg -> selected.contains(srlg.getNumber()))
+                .map(SharedSrlg::getId);
+    }
+
+    private static Contract addSrlgs(Contract contract, Stream<Integer> hashes) {
+        return contract.toBuilder()
+                .setListsSrlgs(true)
+                .addAllSrlgHashes(hashes.distinct().sorted().toList())
+                .build();
+    }
+
+    private static int hashSrlgId(String id) {
+        return (int) UUID.nameUUIDFromBytes(id.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+    }
+
+    public static boolean permitsSrlg(Contract contract, String srlgId) {
+        return !contract.getListsSrlgs() || contract.getSrlgHashesList().contains(hashSrlgId(srlgId));
     }
 
     /** Joins the contracts of {@code members} by the links between them. Each end of a link is a node. */
-    static Contract computeRegionContract(List<DomainEntry> members, List<BoundaryLink> links) {
+    static Contract computeRegionContract(List<DomainEntry> members, ParentInventory flat) {
         Map<Integer, Map<String, Integer>> portsByMember = new HashMap<>();
         members.forEach(member -> portsByMember.put(member.getNumber(), new HashMap<>()));
         ContractGraph graph = new ContractGraph();
-        for (BoundaryLink link : links) {
+        List<Integer> linkSrlgs = new ArrayList<>();
+        for (BoundaryLink link : flat.getBoundaryLinksList()) {
             Map<String, Integer> portsOfA = portsByMember.get(link.getDomainA());
             Map<String, Integer> portsOfB = portsByMember.get(link.getDomainB());
             int nodeA = 2 * link.getNumber();
@@ -46,6 +83,7 @@ public final class Contracts {
             }
             if (portsOfA != null && portsOfB != null) {
                 graph.addEdge(nodeA, nodeA + 1, link.getLatencyUs(), LinkCapacities.getReservableKbps(link));
+                linkSrlgs.addAll(link.getSharedSrlgsList());
             } else if (portsOfA != null || portsOfB != null) {
                 graph.addPort(link.getId(), portsOfA != null ? nodeA : nodeA + 1);
             }
@@ -56,7 +94,15 @@ public final class Contracts {
             ports.forEach((entryId, entry) -> ports.forEach((exitId, exit) -> graph.addEdge(
                     entry, exit, getFloorUs(contract, entryId, exitId), getCeilingKbps(contract, entryId, exitId))));
         }
-        return graph.computeContract();
+        if (!members.stream().allMatch(member -> member.getContract().getListsSrlgs())) {
+            return graph.computeContract();
+        }
+        return addSrlgs(
+                graph.computeContract(),
+                Stream.concat(
+                        listSrlgIds(flat.getSharedSrlgsList(), linkSrlgs.stream())
+                                .map(Contracts::hashSrlgId),
+                        members.stream().flatMap(member -> member.getContract().getSrlgHashesList().stream())));
     }
 
     public static int getFloorUs(Contract contract, String entryLinkId, String exitLinkId) {

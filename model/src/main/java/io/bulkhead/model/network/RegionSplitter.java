@@ -87,7 +87,7 @@ public final class RegionSplitter {
                         members.stream().mapToInt(DomainEntry::getNumber).min().orElseThrow())
                 .setId(id)
                 .setKind(REGION_KIND)
-                .setContract(Contracts.computeRegionContract(members, flat.getBoundaryLinksList()))
+                .setContract(Contracts.computeRegionContract(members, flat))
                 .addAllMemberDomains(members.stream().map(DomainEntry::getId).toList())
                 .build();
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Flows that are kept disjoint from each other. A member's search avoids every path that the others
- * have or are about to get. So no member ever has to move for another.
+ * have or are about to get. So no member has to move for another, unless its path names an SRLG that no contract has.
  */
 public final class DiversityGroup {
     static final int MAX_MEMBER_COUNT = FlowSpecs.MAX_GROUP_MEMBER_COUNT;
@@ -66,7 +66,7 @@ public final class DiversityGroup {
     }
 
     /** Leaves out the paths from before a member joined: they were not placed for the group, and will be replaced. */
-    List<Path> collectPaths() {
+    public List<Path> collectPaths() {
         List<Path> paths = new ArrayList<>();
         for (Flow member : members) {
             for (Flow direction : member.getDirections()) {

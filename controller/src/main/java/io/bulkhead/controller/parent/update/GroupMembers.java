@@ -8,6 +8,7 @@ import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.controller.parent.state.Validity;
+import io.bulkhead.routing.BoundaryTopology;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,14 @@ final class GroupMembers {
         this.context = context;
     }
 
-    static RelatedPaths selectRelatedPaths(Update update) {
-        if (update.restoration != null) {
-            return PinnedPaths.getRelatedPaths(update.flow, update.restoration.lostPath());
+    static RelatedPaths selectRelatedPaths(Update update, BoundaryTopology topology) {
+        RelatedPaths related = update.restoration == null
+                ? FlowRules.getRelatedPaths(update.flow)
+                : PinnedPaths.getRelatedPaths(update.flow, update.restoration.lostPath());
+        if (update.ignoresGroupSrlgs) {
+            return related.ignoreGroupSrlgs();
         }
-        RelatedPaths related = FlowRules.getRelatedPaths(update.flow);
-        return update.ignoresGroupSrlgs ? related.ignoreGroupSrlgs() : related;
+        return update.ignoresUncontractedSrlgs ? SrlgClaims.removeUncontracted(related, topology) : related;
     }
 
     /** A pinned flow could never leave the path that it would get. */

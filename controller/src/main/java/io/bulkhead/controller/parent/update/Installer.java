@@ -110,6 +110,8 @@ final class Installer implements RouteVerifier.Listener<Update> {
         update.newPaths = createPaths(update, agreed, nowNs);
         if (update.isProvisional) {
             update.newPaths.forEach(path -> context.paths.setValidity(path, Validity.PROVISIONAL));
+        } else if (update.ignoresUncontractedSrlgs) {
+            SrlgClaims.invalidateClaimants(update, context);
         }
         update.enterPhase(Update.Phase.PREPARING, nowNs);
         update.minProofNs = nowNs - MAX_PROOF_AGE_NS;

@@ -83,6 +83,9 @@ final class Update {
     /** Seeks one path for a disconnected flow that has no diverse pair. */
     boolean isSinglePath;
 
+    /** The flow has found no path that avoids all the {@link SrlgClaims} of its group's other members. */
+    boolean ignoresUncontractedSrlgs;
+
     /** The flow has no working path, and has found none that avoids the SRLGs of its group's other members. */
     boolean ignoresGroupSrlgs;
 
