@@ -93,6 +93,9 @@ final class UpgradeIT {
                                                 ? runCommand("upgrade", "--directory", directory)
                                                 : upgradeFullLinks(client, directory))
                                 .contains("reserve 60%", "now expire");
+                    } else {
+                        assertThat(runCommand("upgrade", "--directory", directory))
+                                .contains("Group parent has its contracts");
                     }
                     assertSameRecords(client, release, restoresBackups);
                 }
