@@ -233,7 +233,7 @@ final class LinkSearch {
         keys[node] = -1;
         leastKey = leastKey == 0 ? key : leastKey;
         boolean isOrigin = node == originNode;
-        int domain = isOrigin ? origin.domain : topology.fromDomains[node ^ 1];
+        int domain = getDomain(node);
         int portCount = topology.exits[domain].length;
         int entryPort = isOrigin ? portCount : topology.exitIndexes[node ^ 1];
         if (domain == goalDomain) {
@@ -248,21 +248,33 @@ final class LinkSearch {
         } else if (!constraints.avoidsDomain(domain)) {
             DomainCosts domainCosts = graph.view.getCosts(domain);
             int[] legsUs = domainCosts.portLatenciesUs[entryPort];
-            boolean hasBounds = constraints.hasBounds(domain);
-            int dominator = hasBounds || !domainCosts.isMetric ? NO_PORT : findOrAddDominator(domain, node, legsUs);
-            if (hasBounds || graph.cuts.hasFullCuts(domain)) {
-                legsUs = copyLegs(legsUs);
-                constraints.raiseLegs(domain, entryPort, isInbound, legsUs);
-                graph.cuts.blockLegs(graph.view, domain, domainCosts.portGroups[entryPort], isInbound, legsUs);
-            }
+            int dominator = constraints.hasBounds(domain) || !domainCosts.isMetric
+                    ? NO_PORT
+                    : findOrAddDominator(domain, node, legsUs);
             relaxExits(
                     node,
                     key,
                     domain,
-                    legsUs,
+                    getTransitLegsUs(domain, entryPort),
                     Math.max(0, dominator),
                     dominator == NO_PORT ? portCount : dominator + 1);
         }
+    }
+
+    private int getDomain(int node) {
+        return node == originNode ? origin.domain : topology.fromDomains[node ^ 1];
+    }
+
+    /** The result is valid until the next call. */
+    private int[] getTransitLegsUs(int domain, int entryPort) {
+        DomainCosts domainCosts = graph.view.getCosts(domain);
+        int[] legsUs = domainCosts.portLatenciesUs[entryPort];
+        if (constraints.hasBounds(domain) || graph.cuts.hasFullCuts(domain)) {
+            legsUs = copyLegs(legsUs);
+            constraints.raiseLegs(domain, entryPort, isInbound, legsUs);
+            graph.cuts.blockLegs(graph.view, domain, domainCosts.portGroups[entryPort], isInbound, legsUs);
+        }
+        return legsUs;
     }
 
     private int[] copyLegs(int[] legsUs) {
@@ -394,6 +406,25 @@ final class LinkSearch {
         fullEntries.forEach((int entry) -> obstacles.fullLinks.set(isInbound ? entry ^ 1 : entry));
     }
 
+    /**
+     * Has the path reach {@code exit} from the first of its visits to that domain that is as fast. A detour that costs nothing may
+     * pass a switch twice, and no correction could then exclude it. The goal needs none of this: its first label wins a tie.
+     */
+    private void removeDetour(int exit) {
+        int domain = topology.fromDomains[exit];
+        for (int node = predecessors[exit]; node != originNode; ) {
+            node = predecessors[node];
+            if (getDomain(node) == domain && exit != (node ^ 1)) {
+                int[] legsUs =
+                        node == originNode ? firstLegsUs : getTransitLegsUs(domain, topology.exitIndexes[node ^ 1]);
+                int directUs = legsUs[topology.exitIndexes[exit]] + topology.getLatencyUs(exit);
+                if (getDistanceUs(node) + directUs == getDistanceUs(exit)) {
+                    predecessors[exit] = node;
+                }
+            }
+        }
+    }
+
     /** Returns the path of a search that has ended, in the direction of the traffic, or null if there is none. */
     @Nullable
     AbstractPath extractPath(End source, End destination) {
@@ -402,6 +433,7 @@ final class LinkSearch {
         }
         int linkCount = 0;
         for (int node = predecessors[goalNode]; node != originNode; node = predecessors[node]) {
+            removeDetour(node);
             linkCount++;
         }
         int[] links = new int[linkCount];

@@ -2,14 +2,23 @@ package io.bulkhead.allocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.bulkhead.allocation.SimulatedNetwork.Outcome;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.model.network.Domain;
+import io.bulkhead.model.network.Endpoint;
+import io.bulkhead.model.network.Link;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,9 +32,55 @@ class CompletenessTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void placesExactlyTheFeasibleFlowsBeforeAndAfterAFailure(boolean defersLongSearches) {
+        checkNetworks(RandomNetworks::createNetwork, defersLongSearches);
+    }
+
+    @Test
+    void detoursOfLatencyZeroRefuseNoFlow() {
+        checkNetworks(RandomNetworks::createNetworkWithZeroLatencies, false);
+    }
+
+    /** Each link has its switches, latency and capacity in Mbit/s. A switch's letter is its domain, and the order decides the ties. */
+    @Test
+    void loopThatTiesWithTheOnlyPathRefusesNoFlow() {
+        List<Link> links = Stream.of(
+                        "a3 c4 0 6, b2 b1 0 6, b4 b3 0 4, b4 b6 0 10, b2 a3 0 10, b3 a4 0 10, b4 c2 0 10, b6 a4 500 4",
+                        "c4 c0 0 3, c6 c2 0 10, c0 c1 0 6, c1 b3 0 3, c2 b3 0 6, c4 b1 0 4, c6 a3 500 6")
+                .flatMap(Splitter.on(", ")::splitToStream)
+                .map(Splitter.on(' ')::splitToList)
+                .map(words -> new Link(
+                        words.get(0) + words.get(1),
+                        words.get(0),
+                        words.get(1),
+                        Integer.parseInt(words.get(2)),
+                        1_000 * Long.parseLong(words.get(3)),
+                        List.of()))
+                .toList();
+        Network network = new Network(
+                Stream.of("a", "b", "c").map(id -> new Domain(id, null, null)).toList(),
+                links.stream()
+                        .flatMap(link -> Stream.of(link.a(), link.b()))
+                        .distinct()
+                        .sorted()
+                        .map(id -> new Switch(id, id.substring(0, 1)))
+                        .toList(),
+                links,
+                List.of(new Endpoint("from", "a4", 0x0a000001), new Endpoint("to", "a3", 0x0a000002)));
+        FlowSpec spec = FlowSpec.newBuilder()
+                .setSource("from")
+                .setDestination("to")
+                .setBandwidthKbps(3_500)
+                .setMaxLatencyUs(10_000)
+                .build();
+
+        assertThat(placeAndCheck(new SimulatedNetwork(network), spec, List.of(), null))
+                .hasSize(1);
+    }
+
+    private static void checkNetworks(Function<Random, Network> networkFactory, boolean defersLongSearches) {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             Random random = new Random(seed);
-            SimulatedNetwork simulation = new SimulatedNetwork(RandomNetworks.createNetwork(random));
+            SimulatedNetwork simulation = new SimulatedNetwork(networkFactory.apply(random));
             simulation.defersLongSearches = defersLongSearches;
             List<PlacedFlow> flows = new ArrayList<>();
             for (int index = 0; index < FLOW_COUNT; index++) {

@@ -22,6 +22,17 @@ final class RandomNetworks {
         return createNetwork(random, random.nextInt(2, 6), 1, 12);
     }
 
+    /** Four of five links have the latency 0, so a path with a loop often ties with the shortest. */
+    static Network createNetworkWithZeroLatencies(Random random) {
+        Network network = createNetwork(random);
+        List<Link> links = network.links().stream()
+                .map(link -> random.nextInt(5) == 0
+                        ? link
+                        : new Link(link.id(), link.a(), link.b(), 0, link.capacityKbps(), link.srlgs()))
+                .toList();
+        return new Network(network.domains(), network.switches(), links, network.endpoints());
+    }
+
     /** Too large to enumerate. */
     static Network createLargeNetwork(Random random) {
         return createNetwork(random, 20, 3, 60);
