@@ -17,6 +17,7 @@ import io.bulkhead.client.Status;
 import io.bulkhead.gateway.TestCluster.Response;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.FlowRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,22 @@ class FlowApiTest extends GatewayTestBase {
         assertThat(cluster.send("GET", "/v1/flows/f1/history", "").getJson().findValues("domains"))
                 .map(domains -> domains.get(0).asText())
                 .containsExactly("west", "east");
+    }
+
+    @Test
+    void historyOfAStreamHasEachChangeOnceAndItsFormerReceivers() throws Exception {
+        for (int revision = 1; revision <= 2; revision++) {
+            String receiver = "pdc-" + revision;
+            FlowRecord.Builder flow = FlowRecord.newBuilder().setRevision(revision);
+            flow.getSpecBuilder()
+                    .setId("s/" + receiver)
+                    .setSource("pmu-1")
+                    .setDestination(receiver)
+                    .addDestinations(receiver);
+            cluster.parent.addFlow(flow.setState(FlowState.PENDING));
+        }
+
+        assertThat(listValues("/v1/flows/s/history", "entries", "destination")).containsExactly("pdc-1", "pdc-2");
     }
 
     @Test

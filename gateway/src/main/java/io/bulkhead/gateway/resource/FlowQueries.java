@@ -28,6 +28,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads flows from the mirror, once it is as new as the leader. */
@@ -165,12 +166,23 @@ public final class FlowQueries {
     private Future<?> getFlowHistory(ApiRequest request) {
         String id = request.getPathFlowId("id");
         return parent.awaitCurrentMirror()
-                .compose(unused -> Futures.collectLists(
-                        FlowMirror.listParts(requireFlow(id)), part -> fetchHistory(request, part.getSpec())))
-                .map(entries -> entries.stream()
-                        .sorted(Comparator.comparingLong(HistoryEntry::revision))
-                        .toList())
+                .compose(unused -> fetchJoinedHistory(request, requireFlow(id)))
                 .compose(entries -> request.sendJson(200, new History(id, entries)));
+    }
+
+    /** A stream's own history has the latest changes of all its receivers, including former ones. */
+    private Future<List<HistoryEntry>> fetchJoinedHistory(ApiRequest request, FlowRecord flow) {
+        if (flow.getReceiversCount() == 0) {
+            return fetchHistory(request, flow.getSpec());
+        }
+        List<FlowRecord> parts =
+                Stream.concat(flow.getReceiversList().stream(), Stream.of(flow)).toList();
+        return Futures.collectLists(parts, part -> fetchHistory(request, part.getSpec()))
+                .map(entries -> entries.stream()
+                        .distinct()
+                        .sorted(Comparator.comparingLong(HistoryEntry::changedAtMs)
+                                .thenComparingLong(HistoryEntry::revision))
+                        .toList());
     }
 
     private Future<List<HistoryEntry>> fetchHistory(ApiRequest request, FlowSpec flow) {
@@ -202,7 +214,7 @@ public final class FlowQueries {
                 entry.getCause(),
                 isRefused ? entry.getRefusal().getReason() : null,
                 isRefused ? entry.getRefusal().getDetail() : null,
-                FlowView.findReceiver(flow),
+                entry.getDestination().isEmpty() ? FlowView.findReceiver(flow) : entry.getDestination(),
                 paths);
     }
 

@@ -8,6 +8,8 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bulkhead.model.FlowLimits;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.protocol.FlowHistory;
 import io.bulkhead.protocol.FlowHistoryChanges;
 import io.bulkhead.protocol.FlowHistoryChanges.Change;
@@ -33,6 +35,8 @@ import java.util.function.Supplier;
 /**
  * The latest changes of each flow. While the controller is busy they are only appended to a logged queue, and merged into
  * the histories later, so a reroute storm rewrites no history.
+ *
+ * <p>A receiver's change is also in the history of its request, which outlasts the receiver.
  */
 final class FlowHistories {
     static final int MAX_ENTRY_COUNT = 12;
@@ -97,16 +101,35 @@ final class FlowHistories {
     }
 
     void addChange(FlowRecord flow, int sourceDomain) {
-        newChanges.add(() -> List.of(
-                createChange(flow).setEntry(createEntry(flow, sourceDomain)).build()));
+        newChanges.add(() -> listAdditions(flow, sourceDomain));
+    }
+
+    private static List<Change> listAdditions(FlowRecord flow, int sourceDomain) {
+        String id = flow.getSpec().getId();
+        Change own = createChange(id).setEntry(createEntry(flow, sourceDomain)).build();
+        return Receivers.isReceiverId(id)
+                ? List.of(
+                        own,
+                        createChange(Receivers.getRequestId(id))
+                                .setEntry(own.getEntry())
+                                .build())
+                : List.of(own);
     }
 
     void removeHistory(FlowRecord flow) {
-        newChanges.add(() -> List.of(createChange(flow).build()));
+        String id = flow.getSpec().getId();
+        if (Receivers.isReceiverId(id)) {
+            newChanges.add(() -> List.of(createChange(id).build()));
+        }
+        if (!Receivers.isOmitted(flow.getSpec())) {
+            newChanges.add(() -> List.of(createChange(Receivers.getRequestId(id))
+                    .setDeletedRevision(flow.getRevision())
+                    .build()));
+        }
     }
 
-    private static Change.Builder createChange(FlowRecord flow) {
-        return Change.newBuilder().setKey(computeKey(flow.getSpec().getId()));
+    private static Change.Builder createChange(String id) {
+        return Change.newBuilder().setKey(computeKey(id));
     }
 
     /** Must run in the step that logs the changed flows. */
@@ -150,14 +173,28 @@ final class FlowHistories {
 
     private void mergeChange(Change change) {
         long key = change.getKey();
-        if (change.hasEntry()) {
-            ByteString history = appendEntry(histories.getOrDefault(key, ByteString.EMPTY), change.getEntry());
+        ByteString history = applyChange(histories.getOrDefault(key, ByteString.EMPTY), change);
+        if (!history.isEmpty()) {
             histories.put(key, history);
             writer.accept(AccessTable.HISTORIES.createEncodedWrite(key, history));
         } else {
             histories.remove(key);
             writer.accept(AccessTable.HISTORIES.createWrite(key, null));
         }
+    }
+
+    private static ByteString applyChange(ByteString history, Change change) {
+        if (change.hasEntry()) {
+            return appendEntry(history, change.getEntry());
+        }
+        // A later put may have given the request's ID to other receivers.
+        boolean isInUse = change.getDeletedRevision() != 0
+                && parseEntries(history).stream().anyMatch(entry -> entry.getRevision() > change.getDeletedRevision());
+        return isInUse ? history : ByteString.EMPTY;
+    }
+
+    private static List<FlowHistory.Entry> parseEntries(ByteString history) {
+        return AccessTable.HISTORIES.parseValue(FlowHistory.parser(), history).getEntriesList();
     }
 
     FlowHistory getHistory(String flowId) {
@@ -172,12 +209,11 @@ final class FlowHistories {
                         EncodedChanges::decodeChanges)),
                 buildChanges(newChanges))) {
             if (change.getKey() == key) {
-                history = change.hasEntry() ? appendEntry(history, change.getEntry()) : ByteString.EMPTY;
+                history = applyChange(history, change);
             }
         }
         List<FlowHistory.Entry> entries = new ArrayList<>();
-        for (FlowHistory.Entry later :
-                AccessTable.HISTORIES.parseValue(FlowHistory.parser(), history).getEntriesList()) {
+        for (FlowHistory.Entry later : parseEntries(history)) {
             entries.replaceAll(entry -> addLatencies(entry, later));
             entries.add(later);
         }
@@ -213,6 +249,7 @@ final class FlowHistories {
             FlowHistory.Path path = entry.getPaths(index);
             if (path.getLatencyUs() == 0
                     && entry.getRevision() == later.getRevision()
+                    && entry.getDestination().equals(later.getDestination())
                     && path.getLinksList().equals(later.getPaths(index).getLinksList())) {
                 result = result.toBuilder()
                         .setPaths(index, later.getPaths(index))
@@ -230,6 +267,10 @@ final class FlowHistories {
                 .setCause(flow.getCause())
                 .setIsDuplicated(PathRecords.getPolicy(flow.getPathsList(), flow.getSpec())
                         .getIsDuplicated());
+        FlowSpec spec = flow.getSpec();
+        if (spec.getDestinationsCount() > 0 || Receivers.isReceiverId(spec.getId())) {
+            entry.setDestination(spec.getDestination());
+        }
         if (flow.hasRefusal()) {
             entry.setRefusal(flow.getRefusal());
         }

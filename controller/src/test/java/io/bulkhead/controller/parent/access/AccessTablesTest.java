@@ -331,6 +331,37 @@ class AccessTablesTest {
     }
 
     @Test
+    void historyOfAStreamOutlastsItsReceiversAndEndsWithItsLastDelete() {
+        FlowHistories histories = new FlowHistories(store, this::applyWrite);
+        FlowRecord omitted = createReceiver("e1", "e2", 2);
+        FlowRecord deleted = createReceiver("e2", "e2", 3);
+        FlowRecord successor = createReceiver("e3", "e3", 4);
+        List.of(createReceiver("e1", "e1", 1), omitted, deleted, successor)
+                .forEach(flow -> histories.addChange(flow, 0));
+
+        histories.removeHistory(omitted);
+        histories.removeHistory(deleted);
+        histories.writeQueuedChanges(false);
+        assertThat(histories.getHistory("s").getEntriesList())
+                .extracting(entry -> entry.getDestination() + " " + entry.getRevision())
+                .containsExactly("e1 1", "e1 2", "e2 3", "e3 4");
+
+        histories.removeHistory(successor);
+        histories.writeQueuedChanges(false);
+        assertThat(AccessTable.HISTORIES.getEntries(store)).isEmpty();
+    }
+
+    private static FlowRecord createReceiver(String receiver, String requestedReceiver, long revision) {
+        return FlowRecord.newBuilder()
+                .setRevision(revision)
+                .setSpec(FlowSpec.newBuilder()
+                        .setId("s/" + receiver)
+                        .setDestination(receiver)
+                        .addDestinations(requestedReceiver))
+                .build();
+    }
+
+    @Test
     void smallHeapMergesTheHistoryQueueEarlier() {
         FlowRecord flow = FlowRecord.newBuilder()
                 .setSpec(FlowSpec.newBuilder().setId("f1"))
