@@ -8,6 +8,7 @@ import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.Commands;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.Map;
@@ -103,6 +104,44 @@ class AbsentSourceTest {
         assertStandbyIsSelected(cutFlow);
     }
 
+    /** The source's session still seems to work. The flow has no other standby, so its record loses the failed path at once. */
+    @ParameterizedTest
+    @CsvSource({"false, 30", "false, 150", "true, 30", "true, 150"})
+    void isolatedSourceSelectsItsStandbyIfTheParentRestartsRightAfterTheFailure(boolean isRefused, int delayMs) {
+        ChainFixture fixture = new ChainFixture("100 a b c e", "5000 a e");
+        FlowSpec flow = putProtectedFlow(fixture);
+        if (isRefused) {
+            fixture.putFlow(flow.toBuilder().setMaxLatencyUs(1), 3_000);
+        }
+        ScriptedLiar.Script source = fixture.liar.getScript("a");
+        source.helloFilter = hello -> hello.toBuilder().clearHello().build();
+        source.commandFilter = commands -> Commands.getDefaultInstance();
+        dropNoticesToSource(fixture);
+        fixture.cutLink("c");
+        fixture.runForMs(delayMs);
+        fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 1_000 * MS, true);
+        fixture.runForMs(5_000);
+        checkState(!fixture.isForwarding(flow));
+
+        assertStandbyIsSelected(new CutFlow(fixture, flow));
+    }
+
+    private static FlowSpec putProtectedFlow(ChainFixture fixture) {
+        FlowSpec flow = fixture.putFlow(
+                fixture.createFlow("a", "e")
+                        .setSource(NetworkBuilder.getEndpointId("a", 1))
+                        .setDestination(NetworkBuilder.getEndpointId("e", 0))
+                        .addDiversity(Diversity.LINK),
+                1_000);
+        checkState(fixture.getRecord(flow).getPathsCount() == 2 && fixture.isRoutedThrough(flow, "c"));
+        return flow;
+    }
+
+    private static void dropNoticesToSource(ChainFixture fixture) {
+        fixture.fabric.setControlFrameFilter((wire, frame) ->
+                !wire.to().getDomain().equals("a") || wire.from().getDomain().equals("a"));
+    }
+
     private static CutFlow createFlowThatMissedItsNotice(
             String regions, boolean isTopGroupDown, String... isolatedIds) {
         String[] regionIds = regions.split(" ", -1);
@@ -113,13 +152,7 @@ class AbsentSourceTest {
                         : Map.of("a", regionIds[0], "b", regionIds[1], "c", regionIds[2], "e", regionIds[3]),
                 "100 a b c e",
                 "5000 a e");
-        FlowSpec flow = fixture.putFlow(
-                fixture.createFlow("a", "e")
-                        .setSource(NetworkBuilder.getEndpointId("a", 1))
-                        .setDestination(NetworkBuilder.getEndpointId("e", 0))
-                        .addDiversity(Diversity.LINK),
-                1_000);
-        checkState(fixture.getRecord(flow).getPathsCount() == 2 && fixture.isRoutedThrough(flow, "c"));
+        FlowSpec flow = putProtectedFlow(fixture);
         for (String domainId : isolatedIds) {
             // No replica of the domain can open a session.
             fixture.liar.getScript(domainId).helloFilter =
@@ -130,8 +163,7 @@ class AbsentSourceTest {
             killGroup(fixture, Network.PARENT_GROUP);
         }
         fixture.runForMs(4_000);
-        fixture.fabric.setControlFrameFilter((wire, frame) ->
-                !wire.to().getDomain().equals("a") || wire.from().getDomain().equals("a"));
+        dropNoticesToSource(fixture);
         fixture.cutLink("c");
         fixture.runForMs(2_000);
         checkState(!fixture.isForwarding(flow));

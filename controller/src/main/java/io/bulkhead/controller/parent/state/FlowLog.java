@@ -11,6 +11,7 @@ import io.bulkhead.protocol.FlowRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +41,17 @@ public final class FlowLog {
     /** Those of the next append, if it has any. */
     private @Nullable LoggedOffers openOffers;
 
+    private Consumer<List<Flow>> writeListener = flows -> {};
+
     public FlowLog(Environment environment, FlowTable flows, Counters counters) {
         this.environment = environment;
         this.flows = flows;
         this.counters = counters;
+    }
+
+    /** {@code listener} gets the flows of each append before their records are written, and may add writes to it. */
+    public void setWriteListener(Consumer<List<Flow>> listener) {
+        writeListener = listener;
     }
 
     public void notifyListeners(Flow flow) {
@@ -188,6 +196,7 @@ public final class FlowLog {
         }
         replacedRevisions.clear();
         openOffers = null;
+        writeListener.accept(dirtyFlows);
         List<FlowWrite> writes = new ArrayList<>(dirtyFlows.size());
         for (Flow flow : dirtyFlows) {
             writes.add(beginWrite(flow, nowMs));

@@ -59,6 +59,7 @@ public final class FailureHandler {
         this.lossListener = lossListener;
         validator = new PathValidator(context);
         notices = new FailureNotices(context.parent, context.retainedLabels);
+        context.log.setWriteListener(notices::logFailuresOfFlows);
         damagedFlows = new DelayQueue<>(context.settings.pendingDelayNs());
     }
 

@@ -6,7 +6,9 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.recovery.RetainedLabels;
 import io.bulkhead.controller.parent.state.DelayQueue;
+import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
@@ -17,6 +19,7 @@ import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -26,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * The failed routes whose sources have not acknowledged the failure. A removed route has no hop that could repeat the
  * notice, so its first domain with a session is asked to, for as long as the source has no session.
  *
- * <p>A failure is logged unless its source acknowledges it at once, as it does for the thousands of routes of a storm.
+ * <p>A failure is logged unless its source acknowledges it at once, as it does for the thousands of routes of a storm. A
+ * flow's record loses the failed path only together with that write, or a new leader would know of neither.
  */
 public final class FailureNotices implements RouteTable.Listener {
     private static final long REPEAT_INTERVAL_NS = 500 * Timing.MS;
@@ -34,7 +38,6 @@ public final class FailureNotices implements RouteTable.Listener {
     /** For each child, so that a liar cannot keep its neighbours busy. */
     private static final int MAX_RELAYS_PER_SECOND = 10_000;
 
-    /** Less than the time after which a flow that is not repaired is logged without its path. */
     private static final long LOG_DELAY_NS = 200 * Timing.MS;
 
     private static final class Failure {
@@ -92,7 +95,9 @@ public final class FailureNotices implements RouteTable.Listener {
 
     /** No other domain could pass on the failure of a route without links. */
     private void logFailure(Failure failure) {
-        if (failuresByLabel.get(failure.route.getLabel()) == failure && failure.route.getLinksCount() > 0) {
+        if (!failure.isLogged
+                && failuresByLabel.get(failure.route.getLabel()) == failure
+                && failure.route.getLinksCount() > 0) {
             failure.isLogged = true;
             parent.batch().put(LogBatch.FAILED_ROUTE_TABLE, failure.route.getLabel(), failure.route);
         }
@@ -115,7 +120,31 @@ public final class FailureNotices implements RouteTable.Listener {
             retainedLabels.sendFailedRoute(route.getSourceDomain(), source, route.label);
             awaitAcknowledgement(source, failure);
             recentFailures.add(failure, parent.getTimeNs());
+            for (Path path : route.paths) {
+                // A direction remembers only one failure.
+                FlowTask task = FlowTask.of(path.direction);
+                if (task.failedRouteLabel != route.label) {
+                    logLatestFailure(path.direction);
+                }
+                task.failedRouteLabel = route.label;
+                task.failureEpoch = path.direction.getEpoch();
+            }
         } else {
+            logFailure(failure);
+        }
+    }
+
+    void logFailuresOfFlows(List<Flow> writtenFlows) {
+        if (recentFailures.getSize() > 0) {
+            writtenFlows.forEach(flow -> flow.getDirections().forEach(this::logLatestFailure));
+        }
+    }
+
+    /** New paths need a later answer of the source, which has then had the notice. So a storm's repairs add no write. */
+    private void logLatestFailure(Flow direction) {
+        FlowTask task = FlowTask.of(direction);
+        Failure failure = task.failureEpoch == direction.getEpoch() ? failuresByLabel.get(task.failedRouteLabel) : null;
+        if (failure != null) {
             logFailure(failure);
         }
     }

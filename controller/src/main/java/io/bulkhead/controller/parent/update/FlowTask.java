@@ -76,6 +76,11 @@ final class FlowTask implements Flow.Attachment {
     @Nullable
     Child unsurveyedChild;
 
+    /** Of a direction, for {@link FailureNotices}: its latest failed route, and its epoch at that failure. */
+    int failedRouteLabel;
+
+    long failureEpoch = -1;
+
     /** Of a direction: see {@link PathValidator#checkPaths}. */
     boolean needsPathCheck;
 
