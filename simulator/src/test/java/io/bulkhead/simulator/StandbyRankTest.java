@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
@@ -76,6 +77,39 @@ class StandbyRankTest {
         fixture.simulation.cluster().getGroup("x").injectFault(Group.Fault.PAUSE, 2_000 * ChainFixture.MS, true);
         ductLinks.forEach(link -> fixture.simulation.fabric().setLinkCut(link, true, 0));
         fixture.runForMs(300);
+
+        Walk active = fixture.simulation.fabric().walkTables(FlowKey.of(disconnected), false);
+        assertThat(active).isNotNull().matches(fixture.simulation.fabric()::isWorking);
+    }
+
+    /** The urgent flow's detour crosses x, which does not answer. Four round trips alone take over a deadline. */
+    @Test
+    void repairWithSlowRoundsDoesNotWaitForAMoreUrgentOne() {
+        NetworkBuilder builder = new NetworkBuilder();
+        Switch source = builder.addDomain("a", 1).get(0);
+        Switch transit = builder.addDomain("x", 1).get(0);
+        Switch first = builder.addDomain("y", 1).get(0);
+        Switch second = builder.addDomain("z", 1).get(0);
+        List<String> ductLinks = List.of(
+                builder.addLink(source, first, 100, WIDE_KBPS, List.of("duct")),
+                builder.addLink(source, second, 100, WIDE_KBPS, List.of("duct")));
+        builder.addLink(source, transit, 500, WIDE_KBPS, List.of());
+        builder.addLink(transit, first, 500, WIDE_KBPS, List.of());
+        builder.addLink(source, second, 500, FLOW_KBPS, List.of());
+        fixture = new ContainmentFixture(builder.build().withPlanBudget(0));
+        disconnected = createFlow(1, getEndpointId("z", 0), 3, Diversity.LINK).toBuilder()
+                .clearDiversity()
+                .build();
+        fixture.installFlow(disconnected);
+        fixture.installFlow(createFlow(2, getEndpointId("y", 0), 6, Diversity.LINK).toBuilder()
+                .clearDiversity()
+                .build());
+        fixture.simulation.cluster().getGroup(Network.PARENT_GROUP).setMessageDelay(180 * ChainFixture.MS);
+        fixture.runForMs(3_000);
+
+        fixture.simulation.cluster().getGroup("x").injectFault(Group.Fault.PAUSE, 5_000 * ChainFixture.MS, true);
+        ductLinks.forEach(link -> fixture.simulation.fabric().setLinkCut(link, true, 0));
+        fixture.runForMs(2_000);
 
         Walk active = fixture.simulation.fabric().walkTables(FlowKey.of(disconnected), false);
         assertThat(active).isNotNull().matches(fixture.simulation.fabric()::isWorking);
