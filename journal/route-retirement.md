@@ -15,8 +15,8 @@ Only a leader's memory knew a route that was draining or had failed, and the onl
 A new leader waits 100 ms before its first Welcome, and lets unknown hops linger. So it lacks only two things:
 
 - A draining path with more latency than that. It is logged, and a new leader drains it again in full, which needs no deadline across clocks.
-- A failure that its source has not acknowledged. It is logged at once if the source has no session, and otherwise after 200 ms. A crash within that time can still forget it, if the source also misses
-  the neighbour's notice and has no session with the next leader.
+- A failure that its source has not acknowledged. It is logged at once if the source has no session, and otherwise after 200 ms. A flow's record that omits the path
+  [logs it earlier](bugs/bug-restart-forgets-unlogged-failure.md).
 
 ## Freeing capacity without removing entries
 
