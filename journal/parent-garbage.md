@@ -18,9 +18,12 @@ Equal code took 2.2 to 3.4 s on the controller's thread, so CPU times are compar
 | `MaxTenuringThreshold=0` | The survivor space overflowed at every collection, and the next one copied its 110 MB again. *Real,* with both changes above: pauses of 260 to 287 ms became 155 to 213. |
 | Promotion buffers of a fixed 4 KiB | *Offline,* simultaneous: scanning the cards of old objects took 53 to 142 ms in a collection, against 223 to 241. Copying took 230 to 420 ms in both. |
 | Helpers compute the size of a batch of requests | Not measured. *Real,* it had taken 19 ms of each controller's thread. |
-| Helpers decode a batch's large messages while it waits for the controller | Not measured. *Real,* decoding had taken 81 ms of each controller's thread, without its waits. |
+| Helpers decode a batch's large messages while it waits for the controller | *Real:* decoding took 50 ms of each controller's thread, against 81. |
 | Gateways have output threads of their own | Not measured. *Real,* one thread had encoded 190 ms of a gateway's records between the commands of a quarter of the domains. |
-| `IdleCollector` empties the eden in quiet times | *Offline:* the storm had no collection, where it had had one of 290 to 370 ms in most runs. It costs the zeroing of up to 1.3 GB, and a short pause, after each 320 MiB of quiet garbage. |
+| `IdleCollector` empties the eden in quiet times | *Real,* on a slow host: three replicas had no collection in the first 3.6 s. The fourth began its idle collection just as the cut came, and paused for 327 ms. That storm took 21 s at p99, for a cause that was not isolated, so no gain at p99 is shown. |
+
+**The idle collection's cost.** With 120,000 flows, a quiet replica allocates about 55 MB a second, so it collects every 5 to 7 s instead of every 30. Each collection took 0.2 s of CPU time to fill the eden,
+paused the replica for 13 to 57 ms, and promoted about 25 MB. The first one after the initial load took 170 to 250 ms. A cut meets an idle collection in about one case of twenty for each replica, by estimate.
 
 ## Wrong guesses
 
