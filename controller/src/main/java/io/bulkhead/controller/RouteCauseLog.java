@@ -11,6 +11,8 @@ import org.slf4j.LoggerFactory;
 public final class RouteCauseLog {
     private static final Logger LOG = LoggerFactory.getLogger(RouteCauseLog.class);
 
+    private static final int MAX_LISTED_LABEL_COUNT = 16;
+
     private final String action;
     private final Map<String, IntList> labelsByCause = new LinkedHashMap<>();
 
@@ -25,8 +27,13 @@ public final class RouteCauseLog {
 
     /** Writes one line for each cause since the last call. */
     public void flush() {
-        labelsByCause.forEach(
-                (cause, labels) -> LOG.info("{} {} routes, because {}: {}", action, labels.size(), cause, labels));
+        labelsByCause.forEach((cause, labels) -> LOG.info(
+                "{} {} routes, because {}: {}{}",
+                action,
+                labels.size(),
+                cause,
+                labels.subList(0, Math.min(labels.size(), MAX_LISTED_LABEL_COUNT)),
+                labels.size() > MAX_LISTED_LABEL_COUNT ? " and others" : ""));
         labelsByCause.clear();
     }
 }

@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.state;
 
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -35,10 +36,12 @@ public final class RouteLeaves {
         this.route = route;
         this.nowNs = nowNs;
         starts = new int[route.domains.length + 1];
-        int[] named = route.record.getDomainsList().stream()
-                .mapToInt(topology::findLeaf)
-                .filter(leaf -> leaf != BoundaryTopology.NO_DOMAIN)
-                .toArray();
+        int[] named = route.record.getDomainsCount() == 0
+                ? IntArrays.EMPTY_ARRAY
+                : route.record.getDomainsList().stream()
+                        .mapToInt(topology::findLeaf)
+                        .filter(leaf -> leaf != BoundaryTopology.NO_DOMAIN)
+                        .toArray();
         for (int index = 0, position = 0; index < route.domains.length; index++) {
             while (position < named.length && topology.getOwner(named[position]) == route.domains[index]) {
                 leaves.add(named[position++]);
@@ -81,7 +84,7 @@ public final class RouteLeaves {
      */
     public int[] listSuspects(int fromIndex, int toIndex) {
         IntSet suspects = new IntLinkedOpenHashSet();
-        for (int index = fromIndex; index <= toIndex; index++) {
+        for (int index = fromIndex; !getLocatedLeaves().isEmpty() && index <= toIndex; index++) {
             addLocatedLeaves(route.domains[index], suspects);
             if (index < toIndex && (isLocated(starts[index + 1] - 1) || isLocated(starts[index + 1]))) {
                 suspects.addAll(leaves.subList(starts[index + 1] - 1, starts[index + 1] + 1));

@@ -88,7 +88,10 @@ final class ExclusionPolicy {
         commonLastResorts = trust.getLastResortLeaves();
         excludedDomains = parent.network().addDrainedDomains(commonExclusions);
         FailureHistory history = FailureHistory.refreshHistory(parent, scores, flow, nowNs);
-        if (history == null && commonLastResorts.isEmpty() && !topology.hasRegions() && !hasImpairedPath(flow)) {
+        if ((history == null || !history.avoidsAnything())
+                && commonLastResorts.isEmpty()
+                && !topology.hasRegions()
+                && !hasImpairedPath(flow)) {
             isTemporary = false;
             suspects = IntArrays.EMPTY_ARRAY;
             faults = suspects;

@@ -136,8 +136,14 @@ final class FailureHistory {
         return maxValue;
     }
 
+    /** Is false for most flows of a cut that has ended their first attempts. */
+    boolean avoidsAnything() {
+        return !linkFailureTimesNs.isEmpty() || getMaxPenalty() >= LAST_RESORT_PENALTY;
+    }
+
     static long countPenalizedDomains(Flow flow) {
-        return FlowTask.of(flow).history == null
+        FailureHistory history = FlowTask.of(flow).history;
+        return history == null || !history.avoidsAnything()
                 ? 0
                 : listPenalizedDomains(flow).count();
     }
@@ -179,7 +185,7 @@ final class FailureHistory {
      * The suspect's own links stay excluded: a lying neighbour and a broken link can make an honest domain suspect.
      */
     private void removeExplained(BoundaryTopology topology, IntPredicate isSuspect) {
-        if (penalties.keySet().intStream().anyMatch(isSuspect)) {
+        if (hasPenalizedDomain(isSuspect)) {
             IntSet owners = IntOpenHashSet.toSet(
                     penalties.keySet().intStream().filter(isSuspect).map(topology::getOwner));
             linkFailureTimesNs
@@ -196,16 +202,27 @@ final class FailureHistory {
 
     /** One long attempt is enough at a domain that seems at fault. A liar can make a neighbour seem so, and a cut ends short ones. */
     private void raisePenalties(IntPredicate isFaulty) {
-        penalties.replaceAll((domain, penalty) -> penalty.value() >= LAST_RESORT_PENALTY && isFaulty.test(domain)
-                ? new Penalty(Math.max(penalty.value(), DEADLINE_PENALTY), true, penalty.atNs())
-                : penalty);
+        for (int domain : penalties.keySet().toIntArray()) {
+            Penalty penalty = penalties.get(domain);
+            if (penalty.value() >= LAST_RESORT_PENALTY && isFaulty.test(domain)) {
+                penalties.put(domain, new Penalty(Math.max(penalty.value(), DEADLINE_PENALTY), true, penalty.atNs()));
+            }
+        }
     }
 
     /** An operator has released a domain since it failed, which clears the neighbours and links that were penalized with it. */
     private boolean isObsolete(TrustRegistry trust) {
-        return penalties.int2ObjectEntrySet().stream()
-                .anyMatch(entry -> trust.getReleasedNs(entry.getIntKey())
-                        >= entry.getValue().atNs());
+        return hasPenalizedDomain(
+                domain -> trust.getReleasedNs(domain) >= penalties.get(domain).atNs());
+    }
+
+    private boolean hasPenalizedDomain(IntPredicate predicate) {
+        for (int domain : penalties.keySet().toIntArray()) {
+            if (predicate.test(domain)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isEmpty() {

@@ -2,8 +2,6 @@ package io.bulkhead.controller.parent.update;
 
 import io.bulkhead.controller.parent.allocation.Demand;
 import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.model.EthernetHeader;
-import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.protocol.Reserve;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +58,8 @@ final class FlowDemand extends Demand {
                 .setExcludesImpairedLinks(running.excludesImpairedLinks)
                 .setAvoidsFaultyLinks(running.avoidsFaultyLinks);
         running.pinnedLegIds.forEach(reserve::addPinnedLegIds);
-        EthernetHeader stream = PacketMatches.findStreamHeader(running.spec);
-        if (stream != null) {
-            reserve.setStream(stream);
+        if (running.stream != null) {
+            reserve.setStream(running.stream);
         }
     }
 

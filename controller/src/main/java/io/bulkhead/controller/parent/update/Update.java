@@ -11,7 +11,9 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Validity;
+import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.match.PacketMatches;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import java.util.List;
@@ -59,6 +61,7 @@ final class Update {
     final FlowSpec spec;
     final long revision;
     final boolean isPinned;
+    final @Nullable EthernetHeader stream;
 
     final long startNs;
 
@@ -163,6 +166,7 @@ final class Update {
         generation = task.generation;
         spec = flow.getSpec();
         isPinned = spec.getPinned();
+        stream = PacketMatches.findStreamHeader(spec);
         revision = flow.getRevision();
         startNs = nowNs;
         checkedNs = nowNs;
