@@ -82,7 +82,7 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 - A liar can [interrupt another domain's route](bugs/bug-invented-hop-removes-route.md) that its region has really lost. This and smaller ones are under "Known weaknesses" in `docs/security.md`.
 - A working path that its lying source has [denied](denied-paths.md) is removed before its replacement if that takes over 500 ms. On a slow machine that can be over 2 s after the
   release, which is a violation. One of 11 runs of `region-forge`, on a much slower machine, removed 41 paths late and ended with 633 false refusals. It is untraced.
-- A liar's [false shared SRLGs](bugs/bug-false-shared-srlg.md) can get other members of a diversity group refused.
+- A liar's [false shared SRLGs](bugs/bug-false-shared-srlg.md) can get other members of a diversity group refused, if a contract on its path has them.
 - A plan that [replaces both paths](bugs/bug-plan-moves-survivor.md) can interrupt a flow that had one left. It also [refuses some flows that fit](bugs/bug-plan-charges-moved-survivor-twice.md) for about 2 s.
 - A liar's interior risks [take the budget of other plans](bugs/bug-false-risks-take-budget.md).
 - A flow may not [get around a liar](bugs/bug-region-keeps-liar.md) that has several ports of a region which the flow needs. In a sweep of small three-tier networks, 5 of 4,433 flows were still down after 15 s.

@@ -25,7 +25,7 @@ A returning pinned path now may share switches with its recorded neighbours, and
 | Option | Why not |
 | --- | --- |
 | Connect every member, also on another's link, as a model-made study proposed | No liar or absent domain causes that case. Two members on one link fail together, which is what the group is meant to prevent, and an existing regression check forbids it. |
-| Ignore only SRLGs that the inventory does not confirm | Tried in 0.4.0 and undone: a carrier's contract is often out of date. See [that attempt](bugs/bug-false-shared-srlg.md). |
+| Ignore only SRLGs that the inventory does not confirm | Tried in 0.4.0 and undone: a carrier's contract is often out of date. See [that attempt, and the later fix](bugs/bug-false-shared-srlg.md). |
 | Reuse `NONCOMPLIANT` for the mark | A pinned path that is too slow would then be negotiated again every second, and show `installed` each time. |
 | Derive each member's state after every inspection | It needs the leg queries of up to 16 paths against each other, and still a logged mark for a failover. Not built. |
 

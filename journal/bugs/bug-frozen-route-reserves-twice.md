@@ -18,3 +18,4 @@ At first that excluded a source that had lost its requests. In the top group it 
 A logged reduction could return with a backup, and throttle later flows.
 
 **Open.** Both reservations stay if the parent's controller restarts during the move, while the source has an unread switch, whose orphans may need any rate. A region's own routes also keep both until its parent has assigned the flows.
+`failoverReservesNothingTwiceForASourceWithAnUnreadSwitch` is expected to fail. Logging the draining path for the next leader was rejected by reasoning: that leader cannot tell whether the hops have lost it already, and a second reduction would throttle the orphans.

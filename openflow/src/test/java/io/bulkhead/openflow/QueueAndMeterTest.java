@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A flow and a transit route share a leg from the first switch to the last one's boundary port. */
 class QueueAndMeterTest {
@@ -107,6 +108,17 @@ class QueueAndMeterTest {
             assertThat(burstBits * 1000 / getLineShareBits(reservedKbps)).isLessThanOrEqualTo(maxDelayMs);
             assertThat(test.domain.transmissionLog).extracting(Output::queueId).containsOnly(QUEUE_IDS.get(queueClass));
         }
+    }
+
+    /** Other domains' flows wait for it. It excludes {@link #hopPassesBacklogOfItsClassAtOnce} while they share its queue. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void burstOfANeighbourLastsUnderASecond() {
+        putRules(QueueClasses.STANDARD, 1000);
+
+        long burstBits = sendUntilMetered(BOUNDARY_SWITCH_PORT, createFrame(true, 128), ETHERNET_OVERHEAD_BYTES);
+
+        assertThat(burstBits).isLessThan(getLineShareBits(1000));
     }
 
     private static long getLineShareBits(int reservedKbps) {

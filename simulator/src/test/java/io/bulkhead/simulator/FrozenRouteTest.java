@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A flow that leaves a route with an orphan takes its reservation along, and the orphan keeps its own. */
 class FrozenRouteTest {
@@ -79,6 +80,20 @@ class FrozenRouteTest {
         start(false);
         getParent().saveBackup();
         putFlows();
+        chain.cluster.getGroup("a").loseDisks(false, SECOND_NS);
+        failOverDuringTakeover();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void failoverReservesNothingTwiceForASourceWithAnUnreadSwitch() {
+        start(false);
+        String source = NetworkBuilder.getEndpointId("a", 1);
+        large = large.toBuilder().setSource(source).build();
+        small = small.toBuilder().setSource(source).build();
+        getParent().saveBackup();
+        putFlows();
+        chain.getWire("a").from().getHost().setIsolated(true);
         chain.cluster.getGroup("a").loseDisks(false, SECOND_NS);
         failOverDuringTakeover();
     }
