@@ -74,8 +74,7 @@ class SwitchWritesTest {
         assertThat(takeTypes(1)).containsExactly(ROLE_REQUEST, BARRIER_REQUEST);
     }
 
-    @Test
-    void eachTickGivesTheGenerationToEightOtherSwitches() {
+    private DataPlane startTermWithTwentySwitches() {
         DomainInventory.Builder inventory = TestDomain.INVENTORY.toBuilder();
         for (int number = TestDomain.SWITCH_COUNT; number < 20; number++) {
             inventory.addSwitches(SwitchEntry.newBuilder()
@@ -88,6 +87,27 @@ class SwitchWritesTest {
         IntStream.range(TestDomain.SWITCH_COUNT, 20).forEach(replica::connect);
         DataPlane dataPlane = replica.startTerm(1);
         IntStream.range(0, 20).forEach(this::takeTypes);
+        return dataPlane;
+    }
+
+    @Test
+    void switchesOfTheLatestBatchCountTowardsTheEight() {
+        DataPlane dataPlane = startTermWithTwentySwitches();
+        IntStream.range(0, 5).forEach(dataPlane::markChanged);
+        dataPlane.setGeneration(2);
+        flush(dataPlane);
+        IntStream.range(0, 20).forEach(this::takeTypes);
+
+        for (int expectedCount : new int[] {3, 8, 4, 0}) {
+            replica.advanceTime(500);
+            assertThat(IntStream.range(0, 20).filter(number -> takeTypes(number).contains(ROLE_REQUEST)))
+                    .hasSize(expectedCount);
+        }
+    }
+
+    @Test
+    void eachTickGivesTheGenerationToEightOtherSwitches() {
+        DataPlane dataPlane = startTermWithTwentySwitches();
 
         dataPlane.setGeneration(2);
 
