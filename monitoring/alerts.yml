@@ -19,7 +19,7 @@ groups:
       - alert: BulkheadParentDown
         expr: >-
           absent(bulkhead_replica_leader{group="parent"})
-          and on () (count({__name__=~"bulkhead_gateway_.+"}) or count(up{job="bulkhead"} == 0) >= 4)
+          and on () (count(bulkhead_gateway_faults) or count(up{job="bulkhead"} == 0) >= 4)
         for: 15s
         labels: {severity: critical}
         annotations:

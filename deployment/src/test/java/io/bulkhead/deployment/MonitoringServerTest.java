@@ -40,8 +40,9 @@ class MonitoringServerTest implements MonitoringServer.Probes {
         }
     }
 
+    /** The other machine has a multicast address, since this one may have any unicast address. */
     @ParameterizedTest
-    @CsvSource({"127.0.0.1, true", "::1, true", "192.0.2.1, true", "192.0.2.2, false"})
+    @CsvSource({"127.0.0.1, true", "::1, true", "192.0.2.1, true", "233.252.0.1, false"})
     void onlyTheServersMachineIsLocal(String client, boolean isLocal) throws IOException {
         assertThat(MetricsAccess.isLocal(InetAddress.getByName(client), InetAddress.getByName("192.0.2.1")))
                 .isEqualTo(isLocal);
