@@ -168,3 +168,8 @@ Single runs. *Wait* is the time for which the vCPUs waited for their host.
 | A generated network | c7e5d58a | 8 | 0.43 | The lab's judge passes it. |
 | The same with `--feature-share 0.1` | c7e5d58a | 29 | 2.4 | It **fails** the judge: 606 late refusals, 23 missed preemptions. The outage was 0.42 s at p99. |
 | That after the [cheaper trials](preemption.md) | 002529a0 | 517 | 5.7 | It **fails**: 1,001 late refusals, 12 false ones at the end, 3 missed preemptions. |
+
+## Version 0.6.0 on several machines
+
+**The question,** written before the run: one machine gives the storm about 25 cores, and it needs all of them, so no change of the order shows there. With cores to spare for each tier,
+does the shorter wait for grants bring the cut without a plan to 2 s, does the window of negotiations then delay it, and is the planned cut still under 600 ms?
