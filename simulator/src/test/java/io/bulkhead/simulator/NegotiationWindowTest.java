@@ -37,6 +37,7 @@ class NegotiationWindowTest {
     private Fabric fabric;
     private Cluster cluster;
     private FlowSpec bystander;
+    private String bystanderLink;
 
     private void installFlows(int groupCount) {
         NetworkBuilder builder = new NetworkBuilder();
@@ -44,7 +45,7 @@ class NegotiationWindowTest {
             Switch source = builder.addDomain("a" + group, 1).get(0);
             Switch destination = builder.addDomain("e" + group, 1).get(0);
             List<Switch> transit = builder.addDomain("x" + group, 2);
-            builder.addLink(source, destination, 100, WIDE_KBPS, List.of());
+            bystanderLink = builder.addLink(source, destination, 100, WIDE_KBPS, List.of());
             standbyLinks.add(builder.addLink(source, destination, 200, WIDE_KBPS, List.of()));
             builder.addLink(source, transit.get(0), 300, WIDE_KBPS, List.of());
             builder.addLink(
@@ -98,6 +99,30 @@ class NegotiationWindowTest {
                 .isBetween((long) INITIAL_WINDOW_SIZE, INITIAL_WINDOW_SIZE + FLOW_COUNT / groupCount + 64L);
         assertThat(getParentMetric("bulkhead_flows_refused")).isEqualTo(FLOW_COUNT);
         assertThat(cluster.getOperator().findState(bystander.getId())).isEqualTo(FlowState.INSTALLED);
+    }
+
+    @Test
+    void disconnectedFlowsThatFindRoomWidenTheWindow() {
+        int groupCount = 4;
+        installFlows(groupCount);
+        for (int index = 1; index <= FLOW_COUNT; index++) {
+            int port = bystander.getPort() + index;
+            cluster.getOperator()
+                    .putFlow(bystander.toBuilder()
+                            .setId("single-" + port)
+                            .setPort(port)
+                            .clearDiversity()
+                            .build());
+        }
+        scheduler.runFor(2 * SECOND_NS);
+        cluster.getGroup(Network.PARENT_GROUP).setMessageDelay(40 * MILLISECOND_NS);
+
+        cutStandbyLinks();
+        fabric.setLinkCut(bystanderLink, true, 0);
+        // The reports have arrived, and no answer has.
+        scheduler.runFor(110 * MILLISECOND_NS);
+
+        assertThat(getParentMetric("bulkhead_updates_active")).isGreaterThanOrEqualTo(2L * FLOW_COUNT);
     }
 
     /** A demand is late after 125 ms. */

@@ -12,13 +12,17 @@ import java.util.function.LongUnaryOperator;
  * their rounds before the others take holds that they would displace, and the others borrow what they have learned. A
  * disconnected flow never waits for it, and counts only once it has lost capacity. See journal/shortages.md.
  *
- * <p>The window grows by one with each agreement, and shrinks with each other round. The demands in the domain that has
+ * <p>The window grows by one with each agreement, and shrinks with each other round. The disconnected flows show a shortage a round sooner,
+ * by the share of their first candidates whose capacity is taken. The demands in the domain that has
  * the most do not count, so no single liar can fill it. Against several, a demand leaves it after a delay of an eighth of
  * a deadline, and widens it until its round ends. A stalled window thus doubles in each such interval.
  */
 final class NegotiationWindow {
     private static final int INITIAL_SIZE = 2_048;
     private static final int MIN_SIZE = 1_024;
+
+    /** One candidate in 50 is stale after a fiber cut, and one in 8 after the loss of a carrier. */
+    private static final int STALE_CANDIDATE_WEIGHT = 16;
 
     /** The demands that entered at one time. */
     static final class Batch {
@@ -59,6 +63,13 @@ final class NegotiationWindow {
 
     boolean admitsRank(int rank) {
         return Ranks.isDisconnected(rank) || usedCount - Ints.max(countsByDomain) < size + lateCount;
+    }
+
+    /** {@code hasRoom} is false if other demands have taken the candidate's capacity since its search. */
+    void recordCandidate(Demand demand, boolean hasRoom) {
+        if (Ranks.isDisconnected(demand.rank) && demand.domains.isEmpty() && !demand.hasLostCapacity()) {
+            size = Math.max(MIN_SIZE, size + (hasRoom ? 1 : -STALE_CANDIDATE_WEIGHT));
+        }
     }
 
     /** Precedes the change of the demand's state to {@code state}. */
