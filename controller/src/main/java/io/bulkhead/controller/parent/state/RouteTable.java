@@ -1,7 +1,6 @@
 package io.bulkhead.controller.parent.state;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
@@ -43,8 +42,6 @@ public final class RouteTable {
 
         default void onRouteThawed(Route route) {}
     }
-
-    private static final int PREFETCHED_ROUTE_COUNT = 32;
 
     private final List<Listener> listeners = new ArrayList<>();
     private final BoundaryTopology topology;
@@ -277,13 +274,10 @@ public final class RouteTable {
     void drainDirtyRoutes(Consumer<Route> consumer) {
         List<Route> drained = dirtyRoutes;
         dirtyRoutes = new ArrayList<>();
-        for (List<Route> partition : Lists.partition(drained, PREFETCHED_ROUTE_COUNT)) {
-            // The cache misses of this short loop overlap.
-            for (Route route : partition) {
-                route.isDirty = false;
-            }
-            partition.forEach(consumer);
-        }
+        new RoutePrefetcher().forEachItem(drained, route -> route, route -> {
+            route.isDirty = false;
+            consumer.accept(route);
+        });
     }
 
     private int findFreeLabel() {

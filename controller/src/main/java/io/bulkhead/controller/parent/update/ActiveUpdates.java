@@ -48,20 +48,24 @@ final class ActiveUpdates {
             due.add(timelyUpdates.remove());
         }
         watchedUpdates = new ArrayList<>();
-        for (Update update : due) {
+        Prefetcher.forEachWait(due, update -> {
             if (!update.getPhase().isFinal()) {
                 update.checkedNs = context.parent.getTimeNs();
                 (isNearTimeout.test(update) ? watchedUpdates : timelyUpdates).add(update);
             }
-        }
+        });
         return List.copyOf(watchedUpdates);
     }
 
     /** Returns those that have not ended, and satisfy {@code predicate}. */
     static List<Update> filterUpdates(List<Update> updates, Predicate<Update> predicate) {
-        return updates.stream()
-                .filter(update -> !update.getPhase().isFinal() && predicate.test(update))
-                .toList();
+        List<Update> selected = new ArrayList<>();
+        Prefetcher.forEachWait(updates, update -> {
+            if (!update.getPhase().isFinal() && predicate.test(update)) {
+                selected.add(update);
+            }
+        });
+        return selected;
     }
 
     Update beginUpdate(FlowDemand demand, long nowNs) {

@@ -58,7 +58,7 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
         }
 
         boolean isObsolete() {
-            return update.getPhase().isFinal() || update.generation != FlowTask.of(update.flow).generation;
+            return update.getPhase().isFinal() || update.generation != update.task.generation;
         }
     }
 

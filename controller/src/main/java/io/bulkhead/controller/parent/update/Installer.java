@@ -1,8 +1,8 @@
 package io.bulkhead.controller.parent.update;
 
+import com.google.common.collect.Lists;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.child.Child;
-import io.bulkhead.controller.parent.child.Round;
 import io.bulkhead.controller.parent.child.RoundBatch;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
@@ -29,14 +29,13 @@ final class Installer implements RouteVerifier.Listener<Update> {
     private static final long MAX_PROOF_AGE_NS = 50 * Timing.MS;
 
     /** The updates that one step has prepared. Each is a round that awaits the domains of its hops. */
-    private final class HopBatch implements Round.Listener {
+    private final class HopBatch {
         final RoundBatch rounds = new RoundBatch();
 
         /** By round. */
         final List<Update> preparedUpdates = new ArrayList<>();
 
         final Int2ObjectMap<IntList> roundsByDomain = new Int2ObjectOpenHashMap<>();
-        private final List<Update> completedUpdates = new ArrayList<>();
 
         long startNs;
 
@@ -61,22 +60,16 @@ final class Installer implements RouteVerifier.Listener<Update> {
         }
 
         private void confirmRounds(Child child, IntList awaiting, IntPredicate isConfirmed) {
+            IntList completedRounds = new IntArrayList();
             awaiting.forEach((int round) -> {
-                if (isConfirmed.test(round)) {
-                    rounds.addAnswer(round, child.number, LegAnswer.getDefaultInstance());
+                if (isConfirmed.test(round) && rounds.addAnswer(round, child.number, LegAnswer.getDefaultInstance())) {
+                    completedRounds.add(round);
                 }
             });
             long excessWaitNs = context.parent.deadlines().getExcessWaitNs(startNs);
-            Prefetcher.forEach(
-                    completedUpdates,
-                    update -> update.flow,
-                    (update, flow) -> onHopsApplied(update, child.number, excessWaitNs));
-            completedUpdates.clear();
-        }
-
-        @Override
-        public void onAnswered(Round round, int lastDomain) {
-            completedUpdates.add(preparedUpdates.get(round.index()));
+            Prefetcher.forEachUpdate(
+                    Lists.transform(completedRounds, preparedUpdates::get),
+                    update -> onHopsApplied(update, child.number, excessWaitNs));
         }
     }
 
@@ -129,7 +122,7 @@ final class Installer implements RouteVerifier.Listener<Update> {
         hopDomains.forEach((int domain) -> awaitHops(update.flow, domain));
         openBatch.startNs = nowNs;
         openBatch.preparedUpdates.add(update);
-        update.awaitHops(openBatch.rounds.closeRound(openBatch));
+        update.awaitHops(openBatch.rounds.closeRound());
     }
 
     /** A path has the same version in both directions. */
@@ -240,7 +233,7 @@ final class Installer implements RouteVerifier.Listener<Update> {
 
     /** Commits the updates for which a probe has arrived since the last call, if they await no other. */
     void commitVerifiedUpdates() {
-        Prefetcher.forEach(verifiedUpdates, update -> update.flow, (update, flow) -> commitIfVerified(update));
+        Prefetcher.forEachUpdate(verifiedUpdates, this::commitIfVerified);
         verifiedUpdates.clear();
     }
 
