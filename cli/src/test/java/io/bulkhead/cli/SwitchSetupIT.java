@@ -1,5 +1,6 @@
 package io.bulkhead.cli;
 
+import java.util.regex.Pattern;
 import static io.bulkhead.cli.TestDeployment.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -89,6 +90,10 @@ class SwitchSetupIT {
 
     private static final String CHECK = "bulkhead switch check . --network ../network.json";
 
+    // Among the manual's blocks of commands. The one between them needs systemd.
+    private static final int PORT_SCRIPT_INDEX = 0;
+    private static final int DATABASE_COMMANDS_INDEX = 2;
+
     @TempDir
     private static Path directory;
 
@@ -162,6 +167,27 @@ class SwitchSetupIT {
     @Test
     void checkAcceptsTheDocumentedSetup() throws Exception {
         assertOnlyBufferFaults(runSuccessfully(SWITCH_HOST + readRecipe() + CHECK + " || true"), "br0");
+    }
+
+    /** A reboot keeps only the database. A restart of the daemon runs the script on ports that have their settings. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void portScriptRestoresTheSetupBeforeTheDaemonStarts(boolean isReboot) throws Exception {
+        String newPorts = """
+                for number in 1 2; do
+                    ip link delete eth$number
+                    ip link add eth$number type veth peer name eth0 netns host$number
+                    ethtool -K eth$number gro on
+                done
+                """;
+        String output = runSuccessfully(SWITCH_HOST + readRecipe() + """
+                ovs-appctl exit
+                while [ -e /run/ovs-vswitchd.pid ]; do sleep 0.05; done
+                """ + (isReboot ? newPorts : "") + readCommands(PORT_SCRIPT_INDEX) + """
+                ovs-vswitchd --detach --pidfile -vconsole:off -vsyslog:off
+                """ + CHECK + " || true");
+
+        assertOnlyBufferFaults(output, "br0");
     }
 
     @Test
@@ -262,12 +288,20 @@ class SwitchSetupIT {
     }
 
     private static String readRecipe() throws IOException {
+        return readCommands(PORT_SCRIPT_INDEX) + readCommands(DATABASE_COMMANDS_INDEX);
+    }
+
+    private static String readCommands(int blockIndex) throws IOException {
         String controllers = new ProcessDirectory(directory.resolve("single/switches-west"))
                 .readConfig(SwitchesConfig.class).controllers().stream()
                         .map(address -> "ssl:" + address)
                         .collect(Collectors.joining(" "));
-        return Files.readString(Path.of("../docs/switches.md"))
-                .replaceFirst("(?s).*?\n## Open vSwitch\n.*?```sh\n(.*?)```.*", "$1")
+        return Pattern.compile("(?s)```sh\n(.*?)```")
+                .matcher(Files.readString(Path.of("../docs/switches.md")))
+                .results()
+                .toList()
+                .get(blockIndex)
+                .group(1)
                 .replaceAll("(?m)^.*net\\.core\\..*\n", "")
                 .replace("2>/dev/null", "2>/dev/null || true")
                 .replace("ssl:HOST1:PORT ssl:HOST2:PORT ssl:HOST3:PORT", controllers);

@@ -16,9 +16,6 @@ import java.util.Optional;
 
 /** Checks the ports that the network file gives a switch. */
 final class PortCheck {
-    /** A classic BPF program that returns TC_ACT_SHOT. Open vSwitch's socket gets each frame before this filter does. */
-    private static final String DROP_PROGRAM = "bytecode '1,6 0 0 2'";
-
     /** The names under which ethtool shows and sets the offloads that merge frames. */
     private static final List<String> MERGING_OFFLOADS =
             List.of("generic-receive-offload", "large-receive-offload", "rx-gro-hw");
@@ -138,7 +135,7 @@ final class PortCheck {
                 .filter(line -> line.contains(" handle ") || line.contains(" fh "))
                 .limit(1)
                 .anyMatch(line ->
-                        line.contains("protocol all") && line.contains("direct-action") && line.contains(DROP_PROGRAM));
+                        line.contains("protocol all") && line.contains("direct-action") && line.contains(LinkQueues.DROP_PROGRAM));
         if (!dropsAll) {
             addFault(
                     port,
@@ -146,7 +143,7 @@ final class PortCheck {
                     "tc qdisc del dev " + name + " ingress 2>/dev/null || tc qdisc del dev " + name
                             + " clsact 2>/dev/null || true",
                     "tc qdisc add dev " + name + " clsact",
-                    "tc filter add dev " + name + " ingress bpf direct-action " + DROP_PROGRAM);
+                    "tc filter add dev " + name + " ingress bpf direct-action " + LinkQueues.DROP_PROGRAM);
         }
         List<String> addresses = port.device.path("addr_info").findValuesAsText("local");
         if (!addresses.isEmpty()) {

@@ -17,6 +17,9 @@ public final class LinkQueues {
     /** Charges each frame for its padding, preamble, frame check sequence and interframe gap. */
     public static final String ETHERNET_FRAMING = "overhead 24 mpu 84";
 
+    /** For the ingress of every port: a classic BPF program that returns TC_ACT_SHOT. Open vSwitch's socket gets each frame before this filter does. */
+    public static final String DROP_PROGRAM = "bytecode '1,6 0 0 2'";
+
     /** The destination addresses of queue 0. The first is that of Open vSwitch's BFD. */
     private static final List<MacAddress> CONTROL_MACS =
             List.of(MacAddress.of("00:23:20:00:00:01"), Frames.GATEWAY_MAC);

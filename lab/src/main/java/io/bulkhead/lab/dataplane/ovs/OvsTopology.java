@@ -222,6 +222,12 @@ final class OvsTopology implements AutoCloseable {
                     network.links().get(Wiring.getLinkIndex(linkEnd)).capacityKbps();
             commands.addAll(LinkQueues.createCommands(getLinkInterface(linkEnd), capacityKbps, false));
         }
+        // The kernel would count each tagged frame as dropped, although the daemon forwards its copy.
+        for (int endpoint : listPortOwners(domainIndex)) {
+            String name = getAccessInterface(endpoint);
+            commands.add("qdisc add dev " + name + " clsact");
+            commands.add("filter add dev " + name + " ingress bpf direct-action " + LinkQueues.DROP_PROGRAM);
+        }
         Command.run(getDomainNamespace(domainIndex).wrapCommand("tc", "-batch", "-"), commands);
     }
 

@@ -93,6 +93,15 @@ class OvsQueuesIT {
         assertThat(ports).hasSize(BULK_FRAME_COUNT + 1).containsOnly(BULK_PORT);
     }
 
+    /** No protocol of the kernel takes this frame. {@link #captureOrder} reads the counter. */
+    @Test
+    void gooseFrameCountsAsNoDropOfItsAccessPort() throws IOException {
+        List<byte[]> frames = createBacklog(BULK_PORT);
+        frames.add(0, insertHeader(createFrame(URGENT_PORT), 0x8100, 10, 0x88b8));
+
+        assertThat(captureOrder(0, 0, frames)).hasSize(BULK_FRAME_COUNT + 1);
+    }
+
     /** Returns {@link #BULK_FRAME_COUNT} frames to {@link #BULK_PORT}, and one to {@code lastPort}. */
     private static List<byte[]> createBacklog(int lastPort) {
         List<byte[]> frames = new ArrayList<>(Collections.nCopies(BULK_FRAME_COUNT, createFrame(BULK_PORT)));
@@ -126,7 +135,12 @@ class OvsQueuesIT {
             for (byte[] frame : frames) {
                 sender.sendFrame(interfaceIndex, frame);
             }
-            return capturePorts(capture);
+            List<Integer> ports = capturePorts(capture);
+            // The controllers take this counter for a fault of the port.
+            assertThat(Command.run(topology.getDomainNamespace(0)
+                            .wrapCommand("ip", "-json", "-stats", "link", "show", OvsTopology.getAccessInterface(0))))
+                    .containsPattern("\"rx\":\\{[^}]*\"dropped\":0,");
+            return ports;
         }
     }
 
