@@ -1,6 +1,5 @@
 package io.bulkhead.cli;
 
-import java.util.regex.Pattern;
 import static io.bulkhead.cli.TestDeployment.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -13,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -183,7 +183,8 @@ class SwitchSetupIT {
         String output = runSuccessfully(SWITCH_HOST + readRecipe() + """
                 ovs-appctl exit
                 while [ -e /run/ovs-vswitchd.pid ]; do sleep 0.05; done
-                """ + (isReboot ? newPorts : "") + readCommands(PORT_SCRIPT_INDEX) + """
+                """ + (isReboot ? newPorts : "")
+                + readCommands(PORT_SCRIPT_INDEX) + """
                 ovs-vswitchd --detach --pidfile -vconsole:off -vsyslog:off
                 """ + CHECK + " || true");
 

@@ -134,8 +134,9 @@ final class PortCheck {
                 .lines()
                 .filter(line -> line.contains(" handle ") || line.contains(" fh "))
                 .limit(1)
-                .anyMatch(line ->
-                        line.contains("protocol all") && line.contains("direct-action") && line.contains(LinkQueues.DROP_PROGRAM));
+                .anyMatch(line -> line.contains("protocol all")
+                        && line.contains("direct-action")
+                        && line.contains(LinkQueues.DROP_PROGRAM));
         if (!dropsAll) {
             addFault(
                     port,
