@@ -38,3 +38,18 @@ A model that wrote none of these changes read the diff of all tests, checkers an
 | `DeliveryRulesTest` moved to the simulator, beside `DeliveryRefusalTest` | The check moved to the parent. | Yes: the same boundary of 89 and 90 kbit/s, and new sequence numbers in place of a new copy. |
 | `UntracedPathTest.restoredMemberAvoidsTheLaterPathOfAnother`, `RestoredRequestsTest.renamedFlowKeepsForwarding`: the record of the delete is filtered out. `OrphanIT` expects the renamed flow withheld. | They relied on the return of a deleted flow. | Yes: the same assertions, and `deletedFlowStaysWithheldBesideAnOrphanWithItsMatch` covers the case with the record. |
 | `StationTrafficTest.streamIsNotInstalledUntilItsEntriesFit`: a full last switch gives `NO_CAPACITY` | Yes: it required a false reason. | Yes: the same cases and other assertions. |
+
+## Changes after e3cb9096
+
+A model-made review, by a model that wrote none of these changes. The verdicts come from reading the diff of all tests and alert rules.
+
+| Test and change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `DomainWarmUpTest.exercisesFailuresAndRepairs`: its text is unchanged, but `DomainWarmUp.run` now returns the sum of both terms | Partly: whether the last term has a planned commit depends on the random sequence. | **No.** All six counters were required in the last term, and a last term that does nothing now passes. Require the other five in each term, and only `planned_commits` in the sum. |
+| `FalseRefusalTest.falseSharedSrlgRefusesNoOtherGroupMember` and `memberThatNeedsAContractedSrlgDisplacesNoOther` replace one test | Yes: it required the refusal of the member that avoids the liar. | Stricter for a false claim: it adds pinned flows, a failover and continuous forwarding. **Weaker for a contracted SRLG:** it omits the case with a region, and that the refused member is installed after the other's delete. |
+| `alerts_test.yml`: a gateway's series in the input | Yes: it required `BulkheadParentDown` for the series that a carrier scrapes. | Yes: the same expectations, and a new case on both sides of four failed scrapes. |
+| `UpgradeIT`: one more `upgrade` for 0.5.0 | The command now has contracts to change. | Yes: it asserts that output, and the next run must still print nothing. |
+| `MonitoringServerTest`: the remote client has a multicast address | Yes: the machine can have the former address. | Yes, and a new test covers each local address. |
+| `FrozenRouteTest.failoverReservesNothingTwiceForASourceWithoutRequests`: no longer expected to fail | It marked a bug that is fixed. | Stricter. The remaining case has its own test. |
+| `SwitchSetupIT.readRecipe`, `OvsQueuesIT.captureOrder` | No: the manual now has separate blocks of commands. | Yes: the same assertions, and one more for dropped frames. |
+| `AbsentSourceTest`, `CompletenessTest`, `NegotiationWindowTest`, `RepairInServiceTest`, `RestoredTokensIT`, `SwitchWritesTest`, `DomainFixture`, `ReplayFixture` | No: code moved into shared methods. | Yes: no assertion, seed or limit has changed. |
