@@ -29,15 +29,11 @@ public final class ReserveRounds {
     private static final long MAX_AGE_NS = 30_000 * Timing.MS;
 
     /** Its rounds have consecutive request IDs. */
-    private record Batch(long firstRequestId, long createdNs, RoundBatch rounds, List<Round.Listener> listeners) {
+    private record Batch(long firstRequestId, long createdNs, RoundBatch rounds) {
         boolean hasRequest(long requestId) {
             return requestId >= firstRequestId && requestId - firstRequestId < rounds.getRoundCount();
         }
     }
-
-    private record Completion(Batch batch, int round) {}
-
-    private static final int PREFETCHED_ROUND_COUNT = 32;
 
     /** Building the batches of fewer requests takes less time than waking another thread. */
     private static final int MIN_FORKED_REQUEST_COUNT = 512;
@@ -64,13 +60,6 @@ public final class ReserveRounds {
 
     /** A child answers in order, so the next reply is usually for the same batch. */
     private @Nullable Batch lastAnsweredBatch;
-
-    /** The rounds that the present replies have completed. */
-    private final List<Completion> completions = new ArrayList<>();
-
-    /** Keeps the compiler from removing the loads of {@link #notifyListeners}. */
-    @SuppressWarnings("unused")
-    private long checksum;
 
     private long lastRequestId;
     private long requestCount;
@@ -115,7 +104,7 @@ public final class ReserveRounds {
         ReserveWriter.Header header = new ReserveWriter.Header(template.setRequestId(++lastRequestId));
         requestCount += requests.size();
         if (openBatch == null) {
-            openBatch = new Batch(lastRequestId, nowNs, new RoundBatch(), new ArrayList<>());
+            openBatch = new Batch(lastRequestId, nowNs, new RoundBatch());
             batchesByFirstId.put(lastRequestId, openBatch);
         }
         for (Step.DomainRequest request : requests) {
@@ -123,8 +112,7 @@ public final class ReserveRounds {
             Session session = Objects.requireNonNull(children.findSession(request.domain()));
             writers.computeIfAbsent(session, unused -> new ReserveWriter()).addRequest(header, request.packed());
         }
-        openBatch.listeners().add(listener);
-        return openBatch.rounds().closeRound();
+        return openBatch.rounds().closeRound(listener);
     }
 
     /** Has other threads pack the step's requests so far. Tasks that were forked after its searches would wait behind them. */
@@ -168,37 +156,14 @@ public final class ReserveRounds {
         if (session != null) {
             session.recordReply(environment.getTimeNs());
         }
-        boolean isWellFormed =
-                ReplyReader.readReplies(replies, (answer, requestId) -> onReply(domain, requestId, answer));
-        Lists.partition(completions, PREFETCHED_ROUND_COUNT).forEach(partition -> notifyListeners(partition, domain));
-        completions.clear();
-        return isWellFormed;
-    }
-
-    private void notifyListeners(List<Completion> partition, int lastDomain) {
-        Round.Listener[] listeners = new Round.Listener[partition.size()];
-        Round[] rounds = new Round[listeners.length];
-        for (int index = 0; index < rounds.length; index++) {
-            Completion completion = partition.get(index);
-            listeners[index] = completion.batch().listeners().get(completion.round());
-            rounds[index] = new Round(completion.batch().rounds(), completion.round());
-        }
-        for (Round round : rounds) {
-            checksum += round.batch().loadAnswers(round.index());
-        }
-        for (int index = 0; index < rounds.length; index++) {
-            listeners[index].onAnswered(rounds[index], lastDomain);
-        }
+        return ReplyReader.readReplies(replies, (answer, requestId) -> onReply(domain, requestId, answer));
     }
 
     private void onReply(int domain, long requestId, LegAnswer answer) {
         answeredRequestIds[domain] = Math.max(answeredRequestIds[domain], Math.min(requestId, lastRequestId));
         Batch batch = findBatch(requestId);
         if (batch != null) {
-            int round = (int) (requestId - batch.firstRequestId());
-            if (batch.rounds().addAnswer(round, domain, answer)) {
-                completions.add(new Completion(batch, round));
-            }
+            batch.rounds().addAnswer((int) (requestId - batch.firstRequestId()), domain, answer);
             if (batch.rounds().isAnswered()) {
                 batchesByFirstId.remove(batch.firstRequestId());
             }

@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Round}s that one step began. A storm has several answers for each flow, so they are counted in flat arrays,
- * and only the last one reaches the round's owner.
+ * and only the last one reaches the listener.
  */
 public final class RoundBatch {
+    private final List<Round.Listener> listeners = new ArrayList<>();
     private final IntArrayList outstandingCounts = new IntArrayList();
 
     /** By round, and one more: where its slots start. A slot is an index of {@link #domains} and {@link #answers}. */
@@ -30,32 +31,34 @@ public final class RoundBatch {
     }
 
     /** Makes a round of the domains that were added since the last one. */
-    public Round closeRound() {
-        outstandingCounts.add(domains.size() - firstSlots.getInt(getRoundCount()));
+    public Round closeRound(Round.Listener listener) {
+        outstandingCounts.add(domains.size() - firstSlots.getInt(listeners.size()));
         firstSlots.add(domains.size());
+        listeners.add(listener);
         openCount++;
-        return new Round(this, getRoundCount() - 1);
+        return new Round(this, listeners.size() - 1);
     }
 
     public int getRoundCount() {
-        return outstandingCounts.size();
+        return listeners.size();
     }
 
     boolean isAnswered() {
         return openCount == 0;
     }
 
-    /** Returns whether {@code answer} completes the round. Ignores one from a domain that is not awaited. */
-    public boolean addAnswer(int round, int domain, LegAnswer answer) {
+    /** Ignores an answer from a domain that is not awaited. */
+    public void addAnswer(int round, int domain, LegAnswer answer) {
         for (int slot = firstSlots.getInt(round); slot < firstSlots.getInt(round + 1); slot++) {
             if (domains.getInt(slot) == domain && answers.get(slot) == null) {
                 answers.set(slot, answer);
-                boolean isComplete = outstandingCounts.set(round, outstandingCounts.getInt(round) - 1) == 1;
-                openCount -= isComplete ? 1 : 0;
-                return isComplete;
+                if (outstandingCounts.set(round, outstandingCounts.getInt(round) - 1) == 1) {
+                    openCount--;
+                    listeners.get(round).onAnswered(new Round(this, round), domain);
+                }
+                return;
             }
         }
-        return false;
     }
 
     int findOutstanding(int round, IntPredicate predicate) {
@@ -68,15 +71,6 @@ public final class RoundBatch {
             }
         }
         return -1;
-    }
-
-    /** Reads a field of each answer of a complete round, and returns their sum. */
-    long loadAnswers(int round) {
-        long sum = 0;
-        for (int slot = firstSlots.getInt(round); slot < firstSlots.getInt(round + 1); slot++) {
-            sum += Objects.requireNonNull(answers.get(slot)).getFreeKbps();
-        }
-        return sum;
     }
 
     void passAnswers(int round, ObjIntConsumer<LegAnswer> consumer) {

@@ -10,7 +10,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Screens the counters of all routes. It may run on a worker, one batch at a time, and reads only a route's final fields. */
 final class CounterAnalysis {
@@ -35,8 +33,6 @@ final class CounterAnalysis {
 
     /** Above the rate of an idle route's probes. */
     private static final double MIN_REFERENCE_PACKETS_PER_SECOND = 0.7;
-
-    private static final int PREFETCHED_COUNT = 128;
 
     /** One batch of input, which the controller's thread fills, and its findings. */
     static final class Batch implements CounterScreen.Listener {
@@ -91,10 +87,6 @@ final class CounterAnalysis {
     private final Int2ObjectMap<CounterScreen> screensByLabel = new Int2ObjectLinkedOpenHashMap<>();
     private long sweepCount;
 
-    /** Keeps the compiler from removing the loads of {@link #prefetchScreens}. */
-    @SuppressWarnings("unused")
-    private long checksum;
-
     /** The number of routes that crossed an unreachable domain in the last sweep. */
     private int unreportedCount;
 
@@ -136,29 +128,14 @@ final class CounterAnalysis {
             });
         }
         LongArrays.radixSort(keys.elements(), 0, keys.size());
-        @Nullable CounterScreen[] screens = new CounterScreen[PREFETCHED_COUNT];
         for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
-            if (keyIndex % PREFETCHED_COUNT == 0) {
-                prefetchScreens(keys.subList(keyIndex, Math.min(keys.size(), keyIndex + PREFETCHED_COUNT)), screens);
-            }
-            CounterScreen screen = screens[keyIndex % PREFETCHED_COUNT];
+            CounterScreen screen = screensByLabel.get((int) (keys.getLong(keyIndex) >> Integer.SIZE));
             int index = (int) keys.getLong(keyIndex);
             int observerIndex = screen == null ? -1 : screen.findObserverIndex(exits.getInt(index));
             if (screen != null && observerIndex >= 0) {
                 screen.addCount(observerIndex, packetCounts.getLong(index), senders.get(index), batch);
                 addProgress(batch, senders.get(index), screen, observerIndex);
             }
-        }
-    }
-
-    /** Sets {@code screens} to those of {@code keys}. The cache misses of these short loops overlap. */
-    private void prefetchScreens(LongList keys, @Nullable CounterScreen[] screens) {
-        for (int index = 0; index < keys.size(); index++) {
-            screens[index] = screensByLabel.get((int) (keys.getLong(index) >> Integer.SIZE));
-        }
-        for (int index = 0; index < keys.size(); index++) {
-            CounterScreen screen = screens[index];
-            checksum += screen == null || (index > 0 && screen == screens[index - 1]) ? 0 : screen.sumCells();
         }
     }
 

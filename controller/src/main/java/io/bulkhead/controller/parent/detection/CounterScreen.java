@@ -56,7 +56,6 @@ final class CounterScreen {
     private static final int NOISE = 4;
 
     private static final int PAIR_SIZE = 5;
-    private static final int CELLS_PER_CACHE_LINE = 8;
 
     /** A stall's noise must not hide a loss for long. */
     private static final int NOISE_DECAY_DIVISOR = 16;
@@ -115,15 +114,6 @@ final class CounterScreen {
             observerIndex = cells[index * OBSERVER_SIZE + EXIT] == exit ? index : observerIndex;
         }
         return observerIndex;
-    }
-
-    /** Reads a cell from each cache line. */
-    long sumCells() {
-        long sum = 0;
-        for (int index = 0; index < getPair(0, observerCount); index += CELLS_PER_CACHE_LINE) {
-            sum += cells[index];
-        }
-        return sum;
     }
 
     float getPacketsPerSecond() {

@@ -7,7 +7,6 @@ import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Route;
-import io.bulkhead.controller.parent.state.RoutePrefetcher;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
@@ -68,8 +67,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     private final ReportedImpairments reportedImpairments;
     private final DisputedFailures disputes;
     private final TransitProbes transitProbes;
-    private final RoutePrefetcher prefetcher = new RoutePrefetcher();
-    private List<Route> unverifiedRoutes = new ArrayList<>();
+    private final List<Route> unverifiedRoutes = new ArrayList<>();
 
     /** By directed link: the latest poll at which a route awaited a probe that the link's port could not send. */
     private final long[] exitUnavailableTimesNs;
@@ -305,25 +303,18 @@ public final class RouteMonitor implements RouteTable.Listener {
             startSweep(nowNs);
         }
         pollSentinels(nowNs);
-        List<Route> polledRoutes = unverifiedRoutes;
-        unverifiedRoutes = new ArrayList<>();
-        prefetcher.forEachItem(polledRoutes, route -> route, route -> pollUnverifiedRoute(route, nowNs));
-    }
-
-    /** Its counters show where its probes stop. */
-    private void pollUnverifiedRoute(Route route, long nowNs) {
-        if ((route.isVerified() && !route.isProbeAwaited()) || route.isRemoved()) {
-            return;
-        }
-        unverifiedRoutes.add(route);
-        if (route.links.length > 0 && !network.canSendFrames(route.links[0])) {
-            exitUnavailableTimesNs[route.links[0]] = nowNs;
-        }
-        // A region counts at its entry, and locates a later loss by its own counters.
-        boolean mayBeLost = !route.isReached() || topology.isRegion(route.domains[route.links.length]);
-        if (route.getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT && mayBeLost) {
-            rounds.requestCounters(route, false);
-            requestPings(route, nowNs);
+        // Their counters show where the probes stop.
+        unverifiedRoutes.removeIf(route -> (route.isVerified() && !route.isProbeAwaited()) || route.isRemoved());
+        for (Route route : unverifiedRoutes) {
+            if (route.links.length > 0 && !network.canSendFrames(route.links[0])) {
+                exitUnavailableTimesNs[route.links[0]] = nowNs;
+            }
+            // A region counts at its entry, and locates a later loss by its own counters.
+            boolean mayBeLost = !route.isReached() || topology.isRegion(route.domains[route.links.length]);
+            if (route.getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT && mayBeLost) {
+                rounds.requestCounters(route, false);
+                requestPings(route, nowNs);
+            }
         }
     }
 
@@ -385,24 +376,20 @@ public final class RouteMonitor implements RouteTable.Listener {
         }
     }
 
-    private void applyProgress(CounterAnalysis.Progress progress, long nowNs) {
-        Route route = progress.route();
-        route.setReached(progress.isReached());
-        if (progress.unreachedRound() != 0) {
-            recordZeroCount(route, rounds.getStartNs(progress.unreachedRound()));
-        }
-        route.setSilentObserverIndex(progress.silentObserverIndex());
-        if (progress.silentObserverIndex() > 0 && route.getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT) {
-            locateSilence(route, progress.silentObserverIndex());
-            requestPings(route, nowNs);
-        }
-    }
-
     private void applyFindings(CounterAnalysis.Batch closed) {
         isAnalyzing = false;
         long nowNs = environment.getTimeNs();
-        prefetcher.forEachItem(
-                closed.progress, CounterAnalysis.Progress::route, progress -> applyProgress(progress, nowNs));
+        for (CounterAnalysis.Progress progress : closed.progress) {
+            progress.route().setReached(progress.isReached());
+            if (progress.unreachedRound() != 0) {
+                recordZeroCount(progress.route(), rounds.getStartNs(progress.unreachedRound()));
+            }
+            progress.route().setSilentObserverIndex(progress.silentObserverIndex());
+            if (progress.silentObserverIndex() > 0 && progress.route().getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT) {
+                locateSilence(progress.route(), progress.silentObserverIndex());
+                requestPings(progress.route(), nowNs);
+            }
+        }
         closed.anomalies.stream()
                 .filter(anomaly -> anomaly.isSilent() && anomaly.toIndex() == anomaly.fromIndex() + 1)
                 .forEach(anomaly -> locateSilence(anomaly.route(), anomaly.toIndex()));

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.state;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
@@ -42,6 +43,8 @@ public final class RouteTable {
 
         default void onRouteThawed(Route route) {}
     }
+
+    private static final int PREFETCHED_ROUTE_COUNT = 32;
 
     private final List<Listener> listeners = new ArrayList<>();
     private final BoundaryTopology topology;
@@ -274,10 +277,13 @@ public final class RouteTable {
     void drainDirtyRoutes(Consumer<Route> consumer) {
         List<Route> drained = dirtyRoutes;
         dirtyRoutes = new ArrayList<>();
-        new RoutePrefetcher().forEachItem(drained, route -> route, route -> {
-            route.isDirty = false;
-            consumer.accept(route);
-        });
+        for (List<Route> partition : Lists.partition(drained, PREFETCHED_ROUTE_COUNT)) {
+            // The cache misses of this short loop overlap.
+            for (Route route : partition) {
+                route.isDirty = false;
+            }
+            partition.forEach(consumer);
+        }
     }
 
     private int findFreeLabel() {

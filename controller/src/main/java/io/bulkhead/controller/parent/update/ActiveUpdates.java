@@ -48,24 +48,20 @@ final class ActiveUpdates {
             due.add(timelyUpdates.remove());
         }
         watchedUpdates = new ArrayList<>();
-        Prefetcher.forEachWait(due, update -> {
+        for (Update update : due) {
             if (!update.getPhase().isFinal()) {
                 update.checkedNs = context.parent.getTimeNs();
                 (isNearTimeout.test(update) ? watchedUpdates : timelyUpdates).add(update);
             }
-        });
+        }
         return List.copyOf(watchedUpdates);
     }
 
     /** Returns those that have not ended, and satisfy {@code predicate}. */
     static List<Update> filterUpdates(List<Update> updates, Predicate<Update> predicate) {
-        List<Update> selected = new ArrayList<>();
-        Prefetcher.forEachWait(updates, update -> {
-            if (!update.getPhase().isFinal() && predicate.test(update)) {
-                selected.add(update);
-            }
-        });
-        return selected;
+        return updates.stream()
+                .filter(update -> !update.getPhase().isFinal() && predicate.test(update))
+                .toList();
     }
 
     Update beginUpdate(FlowDemand demand, long nowNs) {

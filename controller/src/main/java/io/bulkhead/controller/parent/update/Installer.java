@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.update;
 import com.google.common.collect.Lists;
 import io.bulkhead.allocation.Step;
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Round;
 import io.bulkhead.controller.parent.child.RoundBatch;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
@@ -29,13 +30,14 @@ final class Installer implements RouteVerifier.Listener<Update> {
     private static final long MAX_PROOF_AGE_NS = 50 * Timing.MS;
 
     /** The updates that one step has prepared. Each is a round that awaits the domains of its hops. */
-    private final class HopBatch {
+    private final class HopBatch implements Round.Listener {
         final RoundBatch rounds = new RoundBatch();
 
         /** By round. */
         final List<Update> preparedUpdates = new ArrayList<>();
 
         final Int2ObjectMap<IntList> roundsByDomain = new Int2ObjectOpenHashMap<>();
+        private final IntList completedRounds = new IntArrayList();
 
         long startNs;
 
@@ -60,16 +62,21 @@ final class Installer implements RouteVerifier.Listener<Update> {
         }
 
         private void confirmRounds(Child child, IntList awaiting, IntPredicate isConfirmed) {
-            IntList completedRounds = new IntArrayList();
             awaiting.forEach((int round) -> {
-                if (isConfirmed.test(round) && rounds.addAnswer(round, child.number, LegAnswer.getDefaultInstance())) {
-                    completedRounds.add(round);
+                if (isConfirmed.test(round)) {
+                    rounds.addAnswer(round, child.number, LegAnswer.getDefaultInstance());
                 }
             });
             long excessWaitNs = context.parent.deadlines().getExcessWaitNs(startNs);
             Prefetcher.forEachUpdate(
                     Lists.transform(completedRounds, preparedUpdates::get),
                     update -> onHopsApplied(update, child.number, excessWaitNs));
+            completedRounds.clear();
+        }
+
+        @Override
+        public void onAnswered(Round round, int lastDomain) {
+            completedRounds.add(round.index());
         }
     }
 
@@ -122,7 +129,7 @@ final class Installer implements RouteVerifier.Listener<Update> {
         hopDomains.forEach((int domain) -> awaitHops(update.flow, domain));
         openBatch.startNs = nowNs;
         openBatch.preparedUpdates.add(update);
-        update.awaitHops(openBatch.rounds.closeRound());
+        update.awaitHops(openBatch.rounds.closeRound(openBatch));
     }
 
     /** A path has the same version in both directions. */

@@ -5,7 +5,6 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
-import io.bulkhead.controller.parent.state.RoutePrefetcher;
 import io.bulkhead.protocol.IngressStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,14 +50,6 @@ final class Prefetcher {
         });
     }
 
-    /** As {@link #forEachUpdate}, for an {@code action} that reads only what the updates wait for. */
-    static void forEachWait(List<Update> updates, Consumer<Update> action) {
-        forEachPartition(updates, (prefetcher, partition) -> {
-            prefetcher.loadWaits(partition.toArray(new Update[0]));
-            partition.forEach(action);
-        });
-    }
-
     /** As {@link #forEachFlow}, for statuses and their directions. It skips a status whose key is not in {@code table}. */
     static void forEachStatus(List<IngressStatus> statuses, FlowTable table, BiConsumer<IngressStatus, Flow> action) {
         forEachPartition(statuses, (prefetcher, partition) -> {
@@ -93,7 +84,7 @@ final class Prefetcher {
     static void forEachRoute(List<Route> routes, Consumer<Route> action) {
         forEachPartition(routes, (prefetcher, partition) -> {
             Route[] loaded = partition.toArray(new Route[0]);
-            new RoutePrefetcher().loadRoutes(loaded);
+            prefetcher.loadRoutes(loaded);
             List<Path> paths = new ArrayList<>(PARTITION_SIZE);
             for (int start = 0, end = 0; start < loaded.length; start = end) {
                 paths.clear();
@@ -108,6 +99,22 @@ final class Prefetcher {
                 partition.subList(start, end).forEach(action);
             }
         });
+    }
+
+    private void loadRoutes(Route[] routes) {
+        long sum = 0;
+        for (Route route : routes) {
+            sum += sumFields(route);
+        }
+        for (Route route : routes) {
+            sum += route.paths.size()
+                    + route.links.length
+                    + route.domains.length
+                    + route.getFlowLimits().rateKbps()
+                    + route.record.getLabel()
+                    + route.getFirstHopIndex();
+        }
+        checksum += sum;
     }
 
     private void loadFlowsOfPaths(List<Path> partition) {
@@ -137,26 +144,6 @@ final class Prefetcher {
         }
         checksum += sum;
         loadFlows(updates.length);
-    }
-
-    private void loadWaits(Update[] updates) {
-        long sum = 0;
-        for (Update update : updates) {
-            sum += sumFields(update);
-        }
-        for (Update update : updates) {
-            if (!update.getPhase().isFinal()) {
-                sum += update.demand.getRoundStartNs()
-                        + update.demand.getMaxGrantWaitNs()
-                        + countNull(update.demand.getDomains())
-                        + countNull(update.task.history)
-                        + countNull(update.flow.source);
-            }
-        }
-        for (Update update : updates) {
-            sum += !update.getPhase().isFinal() && update.isWaiting() ? 1 : 0;
-        }
-        checksum += sum;
     }
 
     /** Moves the statuses of known directions to the start of {@code statuses}, and returns their number. */
@@ -212,7 +199,7 @@ final class Prefetcher {
         for (int index = 0; index < pathCount; index++) {
             Path path = heldPaths[index];
             sum += path.getValidity().ordinal() + path.getRecord().getLatencyUs();
-            sum += path.route == null ? 0 : RoutePrefetcher.sumFields(path.route);
+            sum += path.route == null ? 0 : sumFields(path.route);
         }
         for (int index = 0; index < pathCount; index++) {
             Route route = heldPaths[index].route;
@@ -233,6 +220,10 @@ final class Prefetcher {
 
     private static long sumFields(Update update) {
         return update.generation + update.overdueSearchNs + countNull(update.task) + countNull(update.getPhase());
+    }
+
+    private static long sumFields(Route route) {
+        return route.label + route.getVerifiedNs() + route.getProbeCount() + countNull(route.getMeasurement());
     }
 
     private static int countNull(@Nullable Object field) {

@@ -3,7 +3,6 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Route;
-import io.bulkhead.controller.parent.state.RoutePrefetcher;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Report;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -52,8 +51,6 @@ public final class RouteVerifier<T> {
     private final ParentContext parent;
     private final Listener<T> listener;
     private final Int2ObjectMap<Verification<T>> verificationsByLabel = new Int2ObjectLinkedOpenHashMap<>();
-
-    private final RoutePrefetcher prefetcher = new RoutePrefetcher();
 
     /** See {@link Prefetcher}. */
     @SuppressWarnings("unused")
@@ -136,39 +133,35 @@ public final class RouteVerifier<T> {
 
     /** Repeats lost probes, and ends the verifications that are overdue or that nobody awaits. */
     public void repeatProbes(long nowNs) {
-        prefetcher.forEachItem(
-                List.copyOf(verificationsByLabel.values()),
-                verification -> verification.route,
-                verification -> repeatProbe(verification, nowNs));
-    }
 
-    private void repeatProbe(Verification<T> verification, long nowNs) {
-        long waitNs = parent.deadlines().getWaitNs(verification.startNs);
-        if (verification.arrivalNs == Long.MAX_VALUE
-                && hasApplied(verification.route.getSourceDomain(), verification.startNs)) {
-            verification.arrivalNs = nowNs + verification.route.getLatencyNs() + FORWARDING_TIME_NS;
-        }
-        boolean isOverdue = waitNs > getMinTimeoutNs()
-                && waitNs > computeTimeoutNs(verification.route)
-                && nowNs - verification.startNs > parent.children().getQueueingNs(verification.route)
-                && isMissing(verification);
-        if (nowNs < verification.nextProbeNs && !isOverdue) {
-            return;
-        }
-        Route route = verification.route;
-        verification.waiters.removeIf(waiter -> !listener.isWaiting(waiter));
-        if (verification.waiters.isEmpty() || route.isFailed()) {
-            verificationsByLabel.remove(route.label);
-            route.endProbeWait();
-        } else if (isOverdue) {
-            verificationsByLabel.remove(route.label);
-            listener.onTimeout(route, verification.waiters, nowNs);
-            if (!verificationsByLabel.containsKey(route.label)) {
-                route.endProbeWait();
+        for (Verification<T> verification : List.copyOf(verificationsByLabel.values())) {
+            long waitNs = parent.deadlines().getWaitNs(verification.startNs);
+            if (verification.arrivalNs == Long.MAX_VALUE
+                    && hasApplied(verification.route.getSourceDomain(), verification.startNs)) {
+                verification.arrivalNs = nowNs + verification.route.getLatencyNs() + FORWARDING_TIME_NS;
             }
-        } else if (nowNs >= verification.nextProbeNs + parent.deadlines().getMedianLagNs()
-                && hasApplied(route.getSourceDomain(), verification.lastProbeNs)) {
-            sendProbe(verification, nowNs);
+            boolean isOverdue = waitNs > getMinTimeoutNs()
+                    && waitNs > computeTimeoutNs(verification.route)
+                    && nowNs - verification.startNs > parent.children().getQueueingNs(verification.route)
+                    && isMissing(verification);
+            if (nowNs < verification.nextProbeNs && !isOverdue) {
+                continue;
+            }
+            Route route = verification.route;
+            verification.waiters.removeIf(waiter -> !listener.isWaiting(waiter));
+            if (verification.waiters.isEmpty() || route.isFailed()) {
+                verificationsByLabel.remove(route.label);
+                route.endProbeWait();
+            } else if (isOverdue) {
+                verificationsByLabel.remove(route.label);
+                listener.onTimeout(route, verification.waiters, nowNs);
+                if (!verificationsByLabel.containsKey(route.label)) {
+                    route.endProbeWait();
+                }
+            } else if (nowNs >= verification.nextProbeNs + parent.deadlines().getMedianLagNs()
+                    && hasApplied(route.getSourceDomain(), verification.lastProbeNs)) {
+                sendProbe(verification, nowNs);
+            }
         }
     }
 
