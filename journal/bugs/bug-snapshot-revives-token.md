@@ -10,6 +10,7 @@
 A backup from before 0.5.0 lists no gateways; its restore now suspends them once a gateway registers that has ever had to replace its ID.
 
 **Cost.** The hash ends with a reboot. If a gateway's host or container has restarted since the backup, the restore needs `token add`. Each gateway leaves a file of 32 bytes in `/dev/shm`.
+The file is named by the directory's path, so another deployment at that path looks like a snapshot. On real processes, a backup of 0.5.0 kept its `admin` token at a new path, and had it suspended at a reused one.
 
 **Rejected, by reasoning.**
 
