@@ -50,6 +50,9 @@ final class NegotiationWindow {
     private int lateCount;
     private int size = INITIAL_SIZE;
 
+    /** Widens the window while it is positive. */
+    private long candidateBalance;
+
     /** @param getExcessWaitNs returns, for a start time, the wait since then that congestion does not explain */
     NegotiationWindow(int domainCount, long deadlineNs, LongUnaryOperator getExcessWaitNs) {
         this.getExcessWaitNs = getExcessWaitNs;
@@ -62,13 +65,14 @@ final class NegotiationWindow {
     }
 
     boolean admitsRank(int rank) {
-        return Ranks.isDisconnected(rank) || usedCount - Ints.max(countsByDomain) < size + lateCount;
+        return Ranks.isDisconnected(rank)
+                || usedCount - Ints.max(countsByDomain) < size + lateCount + Math.max(0, candidateBalance);
     }
 
     /** {@code hasRoom} is false if other demands have taken the candidate's capacity since its search. */
     void recordCandidate(Demand demand, boolean hasRoom) {
         if (Ranks.isDisconnected(demand.rank) && demand.domains.isEmpty() && !demand.hasLostCapacity()) {
-            size = Math.max(MIN_SIZE, size + (hasRoom ? 1 : -STALE_CANDIDATE_WEIGHT));
+            candidateBalance += hasRoom ? 1 : -STALE_CANDIDATE_WEIGHT;
         }
     }
 
@@ -126,6 +130,7 @@ final class NegotiationWindow {
         }
         if (usedCount == 0 && !hasQueuedDemands) {
             size = INITIAL_SIZE;
+            candidateBalance = 0;
         }
     }
 }
