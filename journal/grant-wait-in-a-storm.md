@@ -24,7 +24,7 @@ Throwaway patches logged every batch of the parent, and each command's way throu
 1. **A repair waits for at most one deadline from its failure, and no longer than leaves time for its remaining rounds** before two deadlines. Those take four times the median child's lag, and twice that for a first path,
    which a standby may follow. So a standby waits longer than a disconnected flow, a minority of children cannot shorten the wait, and a small failure has the whole deadline.
 2. Congestion extends a contention by a quarter of a deadline, not three quarters. A provisional refusal was otherwise shown too late for 2 s.
-3. **Each disconnected flow whose first candidate has room widens the window by one, and each other narrows it by 16.** *Simulated*, 0 to 4% of the candidates are stale in the fiber cut, and 9 to 23% after a lost carrier, from the first step on.
+3. **Each disconnected flow whose first candidate has room widens the window by one, and each other takes 16 of that back.** In a shortage, none counts as having room. *Simulated*, 0 to 4% of the candidates are stale in the fiber cut, and 9 to 23% after a lost carrier, from the first step on.
 
 ## The wait
 
@@ -51,6 +51,7 @@ All rows have rules 1 and 2, and the other speed work until 2f5f8a53. p99 is in 
 | Four times the growth and the decline | | 1.70 | 8.6 |
 
 So the fiber cut needs an open window, and the lost carrier a narrow one. Answers cannot tell them apart in time, since the first flows fit in both. Rule 3 uses what the parent knows before any answer.
+Its first two forms let the window drift open in some *simulated* carrier cuts, which then took up to 81,000 rounds in 3 s instead of 53,000: one forgot stale candidates at the window's minimum, and one overlooked that searches within a step are rarely stale.
 
 ## What failed
 

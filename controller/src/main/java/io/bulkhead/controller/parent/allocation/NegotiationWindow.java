@@ -69,7 +69,7 @@ final class NegotiationWindow {
                 || usedCount - Ints.max(countsByDomain) < size + lateCount + Math.max(0, candidateBalance);
     }
 
-    /** {@code hasRoom} is false if other demands have taken the candidate's capacity since its search. */
+    /** {@code hasRoom} is false if capacity is short, or other demands have taken the candidate's since its search. */
     void recordCandidate(Demand demand, boolean hasRoom) {
         if (Ranks.isDisconnected(demand.rank) && demand.domains.isEmpty() && !demand.hasLostCapacity()) {
             candidateBalance += hasRoom ? 1 : -STALE_CANDIDATE_WEIGHT;
