@@ -9,7 +9,9 @@ import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.session.SwitchDriver;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,11 +56,11 @@ final class DomainWarmUp {
         }
     }
 
-    /** Returns the sums of the scratch controllers' metrics. A domain without links or ports is skipped. */
-    static Map<String, Double> run(DomainInventory inventory) {
-        Map<String, Double> metrics = new HashMap<>();
+    /** Returns the metrics of each term's scratch controller. A domain without links or ports is skipped. */
+    static List<Map<String, Double>> run(DomainInventory inventory) {
+        List<Map<String, Double>> metricsByTerm = new ArrayList<>();
         if (inventory.getLinksCount() == 0 || inventory.getPortsCount() == 0) {
-            return metrics;
+            return metricsByTerm;
         }
         WarmUpEnvironment environment = new WarmUpEnvironment();
         WarmUpParent parent = new WarmUpParent(inventory, environment.getRandom());
@@ -66,12 +68,14 @@ final class DomainWarmUp {
             for (int term = 0; term < TERM_COUNT; term++) {
                 DomainWarmUp warmUp = new DomainWarmUp(inventory, environment, parent);
                 warmUp.runTerm();
-                warmUp.controller.collectMetrics((name, value) -> metrics.merge(name, value, Double::sum));
+                Map<String, Double> metrics = new HashMap<>();
+                warmUp.controller.collectMetrics(metrics::put);
+                metricsByTerm.add(metrics);
             }
         } catch (InvalidProtocolBufferException | RuntimeException e) {
             LOGGER.warn("The warm-up failed, so the first reroute may be slow", e);
         }
-        return metrics;
+        return metricsByTerm;
     }
 
     private void runTerm() throws InvalidProtocolBufferException {

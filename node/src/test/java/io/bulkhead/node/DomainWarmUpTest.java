@@ -15,26 +15,23 @@ import org.junit.jupiter.api.Test;
 final class DomainWarmUpTest {
     @Test
     void exercisesFailuresAndRepairs() throws IOException {
-        Map<String, Double> metrics = DomainWarmUp.run(readInventory());
+        List<Map<String, Double>> terms = DomainWarmUp.run(readInventory());
 
-        assertThat(List.of(
-                        "adopted_updates",
-                        "planned_commits",
-                        "failed_routes",
-                        "switchovers",
-                        "local_searches",
-                        "rejected_reserves"))
-                .allSatisfy(name -> assertThat(metrics.get("bulkhead_domain_" + name + "_total"))
-                        .as(name)
-                        .isPositive());
+        assertThat(terms).hasSize(2);
+        for (String name :
+                List.of("adopted_updates", "failed_routes", "switchovers", "local_searches", "rejected_reserves")) {
+            assertThat(terms).as(name).allMatch(metrics -> metrics.get("bulkhead_domain_" + name + "_total") > 0);
+        }
+        // Whether a term's random cuts meet its plans depends on the random sequence.
+        assertThat(terms).anyMatch(metrics -> metrics.get("bulkhead_domain_planned_commits_total") > 0);
     }
 
     @Test
     void exercisesTransitDomainWithoutEndpoints() throws IOException {
-        Map<String, Double> metrics =
+        List<Map<String, Double>> terms =
                 DomainWarmUp.run(readInventory().toBuilder().clearEndpoints().build());
 
-        assertThat(metrics.get("bulkhead_domain_failed_routes_total")).isPositive();
+        assertThat(terms).hasSize(2).allMatch(metrics -> metrics.get("bulkhead_domain_failed_routes_total") > 0);
     }
 
     private static DomainInventory readInventory() throws IOException {
