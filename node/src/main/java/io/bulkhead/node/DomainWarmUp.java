@@ -31,7 +31,6 @@ final class DomainWarmUp {
     /** In all, enough calls for the compiler to take the methods that run once in a cut. */
     private static final int CUTS_PER_TERM = 4;
 
-    private static final int LINKS_PER_CUT = 3;
     private static final int STEPS_PER_PHASE = 8;
     private static final long STEP_INTERVAL_NS = 500_000_000;
 
@@ -92,7 +91,8 @@ final class DomainWarmUp {
             BoundaryPort cutPort = inventory.getPorts(environment.getRandom().nextInt(inventory.getPortsCount()));
             parent.planFlows(cutPort.getNumber());
             runSteps();
-            cutLinks(cutPort);
+            // Three links can disconnect a small domain, which would then neither switch over nor commit a plan.
+            cutLinks(cutPort, cut);
             parent.activatePlan();
             runSteps();
             parent.removePaths();
@@ -110,8 +110,8 @@ final class DomainWarmUp {
                 .forEach(port -> switches.onPortStatus(port.getSwitchNumber(), port.getSwitchPort(), true));
     }
 
-    private void cutLinks(BoundaryPort cutPort) {
-        for (int count = 0; count < LINKS_PER_CUT; count++) {
+    private void cutLinks(BoundaryPort cutPort, int interiorLinkCount) {
+        for (int count = 0; count < interiorLinkCount; count++) {
             InteriorLink link = inventory.getLinks(environment.getRandom().nextInt(inventory.getLinksCount()));
             switches.onPortStatus(link.getSwitchA(), link.getPortA(), false);
         }

@@ -18,12 +18,15 @@ final class DomainWarmUpTest {
         List<Map<String, Double>> terms = DomainWarmUp.run(readInventory());
 
         assertThat(terms).hasSize(2);
-        for (String name :
-                List.of("adopted_updates", "failed_routes", "switchovers", "local_searches", "rejected_reserves")) {
+        for (String name : List.of(
+                "adopted_updates",
+                "planned_commits",
+                "failed_routes",
+                "switchovers",
+                "local_searches",
+                "rejected_reserves")) {
             assertThat(terms).as(name).allMatch(metrics -> metrics.get("bulkhead_domain_" + name + "_total") > 0);
         }
-        // Whether a term's random cuts meet its plans depends on the random sequence.
-        assertThat(terms).anyMatch(metrics -> metrics.get("bulkhead_domain_planned_commits_total") > 0);
     }
 
     @Test
