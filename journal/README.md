@@ -46,6 +46,10 @@ Figures name synthetic reference workloads, which are not in this repository. `w
 - [The domains in a reroute storm](domain-speed.md)
 - [The speed of an activation](activation-speed.md)
 - [The work around the allocator](flat-work.md)
+- [Cache misses on the parent's thread](prefetching.md)
+- [The parent's searches and garbage in an unplanned cut](parent-garbage.md)
+- [The wait for grants, and the window, in a storm](grant-wait-in-a-storm.md)
+- [The domains' CPU time, a second attempt](domain-costs.md)
 - [The cost of normal hours](steady-state.md)
 - [Switch speed](switch-speed.md)
 - [Speed of the other interfaces](interface-speed.md)
