@@ -46,7 +46,7 @@ A model-made review, by a model that wrote none of these changes. The verdicts c
 | Test and change | Was the old one wrong? | Is the new one as strict? |
 | --- | --- | --- |
 | `DomainWarmUpTest.exercisesFailuresAndRepairs`: its text is unchanged, but `DomainWarmUp.run` now returns the sum of both terms | Partly: whether the last term has a planned commit depends on the random sequence. | **No.** All six counters were required in the last term, and a last term that does nothing now passes. Require the other five in each term, and only `planned_commits` in the sum. That failed too: the last term had no switchover. The warm-up's cuts now grow from no interior link to three, and the test requires all six counters in each term. |
-| `FalseRefusalTest.falseSharedSrlgRefusesNoOtherGroupMember` and `memberThatNeedsAContractedSrlgDisplacesNoOther` replace one test | Yes: it required the refusal of the member that avoids the liar. | Stricter for a false claim: it adds pinned flows, a failover and continuous forwarding. **Weaker for a contracted SRLG:** it omits the case with a region, and that the refused member is installed after the other's delete. |
+| `FalseRefusalTest.falseSharedSrlgRefusesNoOtherGroupMember` and `memberThatNeedsAContractedSrlgDisplacesNoOther` replace one test | Yes: it required the refusal of the member that avoids the liar. | Stricter for a false claim: it adds pinned flows, a failover and continuous forwarding. **Weaker for a contracted SRLG:** it omits the case with a region, and that the refused member is installed after the other's delete. Both are restored. |
 | `alerts_test.yml`: a gateway's series in the input | Yes: it required `BulkheadParentDown` for the series that a carrier scrapes. | Yes: the same expectations, and a new case on both sides of four failed scrapes. |
 | `UpgradeIT`: one more `upgrade` for 0.5.0 | The command now has contracts to change. | Yes: it asserts that output, and the next run must still print nothing. |
 | `MonitoringServerTest`: the remote client has a multicast address | Yes: the machine can have the former address. | Yes, and a new test covers each local address. |

@@ -247,16 +247,21 @@ class FalseRefusalTest {
         assertThat(fixture.getRecord(first).getState()).isEqualTo(FlowState.INSTALLED);
     }
 
-    @Test
-    void memberThatNeedsAContractedSrlgDisplacesNoOther() {
-        ChainFixture fixture = createDuctFixture(false, "200/1000000/duct a x e");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberThatNeedsAContractedSrlgDisplacesNoOther(boolean hasRegion) {
+        ChainFixture fixture = createDuctFixture(hasRegion, "200/1000000/duct a x e");
         FlowSpec first = fixture.putFlow(createMember(fixture), 1_000);
 
         FlowSpec second = fixture.putFlow(createMember(fixture), 5_000);
 
         assertThat(fixture.isForwarding(second)).isTrue();
         assertThat(fixture.getRecord(second).getRefusal().getReason()).isEqualTo(RefusalReason.NO_DIVERSE_PATH);
+        assertThat(fixture.getRecord(second).getState()).isEqualTo(FlowState.REFUSED);
         assertThat(fixture.getRecord(first).getState()).isEqualTo(FlowState.INSTALLED);
+
+        fixture.deleteFlow(first, 5_000);
+        assertThat(fixture.getRecord(second).getState()).isEqualTo(FlowState.INSTALLED);
     }
 
     /** Both members need the link inside a, and the first can never verify its path. */
