@@ -40,7 +40,7 @@ These showed no gain beyond the host's change: one native call for a digest's sh
 and counter requests only to switches with a boundary port (420; 568).
 
 Two changes remove messages, and were not measured. The switches to which a batch has just given the generation count towards the eight of a tick, which saves up to 16 writes a second in each domain.
-An append stands for a Raft heartbeat, which saves up to 10 requests a second.
+Letting an append stand for a Raft heartbeat (3b800c5a) saved up to 10 requests a second. It was reverted: its gain was never measured, and a model-made review found that it could delay the warning of a full collection by one interval.
 
 ## Hops no longer wait for searches
 

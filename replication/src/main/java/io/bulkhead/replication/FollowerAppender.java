@@ -102,22 +102,18 @@ final class FollowerAppender extends LogAppenderBase {
         thread = Thread.currentThread();
         forgetProgress();
         long heartbeatDueNs = System.nanoTime();
-        long updateDueNs = heartbeatDueNs;
         try {
             while (isRunning()) {
-                long nowNs = System.nanoTime();
-                if (nowNs - heartbeatDueNs < 0 && logsMatch && getFollower().getNextIndex() >= dueIndex) {
-                    awaitDueEntries(heartbeatDueNs - nowNs);
-                    continue;
-                }
-                // Any request stands for a heartbeat.
-                heartbeatDueNs = nowNs + heartbeatIntervalNs;
-                boolean isUpdateDue = nowNs - updateDueNs >= 0;
-                if (isUpdateDue) {
-                    updateDueNs = heartbeatDueNs;
+                long idleNs = heartbeatDueNs - System.nanoTime();
+                if (idleNs <= 0) {
+                    heartbeatDueNs = System.nanoTime() + heartbeatIntervalNs;
                     updateDueIndexes();
+                    sendNext(HeapMonitor.isFullCollectionNear());
+                } else if (!logsMatch || getFollower().getNextIndex() < dueIndex) {
+                    sendNext(false);
+                } else {
+                    awaitDueEntries(idleNs);
                 }
-                sendNext(isUpdateDue && HeapMonitor.isFullCollectionNear());
             }
         } catch (RaftLogIOException e) {
             if (isRunning()) {
