@@ -8,6 +8,8 @@
 
 **Fix.** A receiver's change is also appended to the history of its request, which has the last 12 of all receivers. The gateway merges it with those of the present receivers, in order of time. It ends with the request's last tombstone.
 
+A second model-made tester then found `destination: ""` in the entries from before a flow became a stream. They have null again.
+
 **Rejected.** One history of 12 entries for each receiver: each change of a stream with 16 receivers would rewrite 192.
 
 **Cost.** A second write for each change of a receiver, and one more history for each stream.

@@ -91,6 +91,21 @@ class FlowApiTest extends GatewayTestBase {
     }
 
     @Test
+    void historyOfAStreamNamesNoReceiverForItsRevisionWithOneDestination() throws Exception {
+        FlowRecord.Builder flow = FlowRecord.newBuilder().setRevision(1).setState(FlowState.PENDING);
+        flow.getSpecBuilder().setId("s").setSource("pmu-1").setDestination("pdc-1");
+        cluster.parent.addFlow(flow);
+        flow.setRevision(2)
+                .getSpecBuilder()
+                .setId("s/pdc-2")
+                .setDestination("pdc-2")
+                .addDestinations("pdc-2");
+        cluster.parent.addFlow(flow);
+
+        assertThat(listValues("/v1/flows/s/history", "entries", "destination")).containsExactly("null", "pdc-2");
+    }
+
+    @Test
     void streamThatEndsBeforeItsFirstEventHasAnId() throws Exception {
         cluster.putFlows(1);
         String secret = cluster.createToken("alice", "viewer");

@@ -1,5 +1,6 @@
 package io.bulkhead.gateway.resource;
 
+import com.google.common.base.Strings;
 import io.bulkhead.gateway.parent.FlowHealths;
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.model.FlowSpec;
@@ -180,7 +181,7 @@ record FlowView(
 
     /** Returns null unless {@code flow} is that of one of a request's {@code destinations}. */
     static @Nullable String findReceiver(FlowSpec flow) {
-        return flow.getDestinationsCount() == 0 ? null : flow.getDestination();
+        return flow.getDestinationsCount() == 0 ? null : Strings.emptyToNull(flow.getDestination());
     }
 
     static @Nullable RefusalReason findReason(FlowRecord flow) {
