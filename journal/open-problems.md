@@ -5,20 +5,9 @@ release 0.3.0, unless they name another. All reviews named here are model-made.
 
 ## Speed
 
-- The fiber cut misses the 100 ms goal: see [The speed of an activation](activation-speed.md). One run at 26e96493 had an
-  unexplained packet loss, which has not recurred.
-- In 0.4.0 the outage with a standby is [longer again](cost-of-bug-fixes.md): 294 ms at p99, against 262, and the slowest flow takes 16 s, against 3 to 14 s. See [its profile](bugs/bug-slow-large-reroutes.md).
-- A cut that comes with the crash of four leaders takes 4.4 s at p99, and one beside a churning domain 4.5 s.
-- Beside a paused domain a cut takes 5.6 s at p99 (4.6 s for 0.2.0), and the second of two cuts 6 s (2.3 s).
-- A cut while the parent is down takes 23 to 47 s at p99 (16 to 18 s for 0.2.0), and surviving standbys forward only after 2.4 s. See [its profile](bugs/bug-slow-large-reroutes.md).
-  The restarted parent also runs its longer warm-up then, and its compilers have a low priority.
+- [Where the time goes](where-the-time-goes.md#version-060-on-one-machine) has each large cut's time in 0.6.0, and what stands in its way.
 - Two switches that [hang together](bugs/bug-hung-switch-delays-reroute.md) delay a reroute by 3 to 4 s.
 - A flow that ends in a [paused domain](bugs/bug-paused-endpoint-domain.md) is refused only after 3 s, and [small networks](bugs/bug-slow-reroutes-on-small.md) miss 2 s after some faults.
-- A restarted parent acknowledges changes again after about 10 s. The lab's final listing then takes a minute.
-- Slower than 0.2.0: the cut without plans (2.3 to 3.0 s, against 1.3 s), the outage with a standby (223 ms against 88) and requests while
-  plans are built (188 ms against 74). The slowest flow takes 3 to 20 s.
-  See [The parent's searches](parallel-search.md).
-  Plans stay on despite their open faults, because the cut misses 2 s without them.
 - Plans do not cover regions, or grouped and pinned flows. A domain's plans do not fire with the parent down. A new
   parent generation builds them again.
 - Flows are objects, and only plans use flat arrays. Bundles and warm followers are not built.

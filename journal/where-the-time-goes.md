@@ -173,3 +173,89 @@ Single runs. *Wait* is the time for which the vCPUs waited for their host.
 
 **The question,** written before the run: one machine gives the storm about 25 cores, and it needs all of them, so no change of the order shows there. With cores to spare for each tier,
 does the shorter wait for grants bring the cut without a plan to 2 s, does the window of negotiations then delay it, and is the planned cut still under 600 ms?
+
+Sixteen virtual machines of 8 vCPUs: one for the gateways, four for the parent, seven for the domains and four for the switches. Their traffic passed through tunnels on their own cores, and their hosts took up to 4.5 cores of some.
+[Single runs](grant-wait-in-a-storm.md#the-window) compared the windows. Then 1546ef73 alternated with 0.5.0. All nine runs passed the independent checker.
+
+| | 0.5.0, no plans | 1546ef73, no plans | 1546ef73, with plans |
+| --- | --- | --- | --- |
+| **Reroute p99 in ms, and the limit** | 2,839; 2,718; 2,580 | **1,687; 1,928; 2,179** against 350 | **365; 867; 347** against 80 |
+| p50 | 1,976; 1,950; 1,862 | 1,180; 1,185; 1,535 | 307; 528; 301 |
+| Flows that fit and are refused or pending after 2 s; none is after 5 s | 1,062; 1,163; 979 | 40; 190; 532 | 111; 468; 373 |
+| False refusals of the lab's judge | 0 | 0 | 0; **138; 74** |
+| Inversions after 10 s (disconnected) | 146 (0); 222 (2); 96 (0) | 86; 126; 224 (0) | 73; 49; 79 (0, but one after 2 s) |
+| Request to installed before the cut, p99 in ms | 278; 245; 217 | 379; 422; 698 | 1,826; 2,448; 2,210 |
+
+The median run without plans, in ms as half; 90%; 99%, and in cores during its first 1.7 s:
+
+| | |
+| --- | --- |
+| Flows: reported; started | 40; 54; 651 and 264; 511; 719 |
+| reserved; prepared | 575; 1,151; 1,388 and 782; 1,317; 1,547 |
+| verified; committed | 904; 1,432; 1,633 and 1,257; 1,602; 1,944 |
+| A parent's machine: busy; its controller thread; its helpers; sent | 3.3 to 4.3; **0.67 to 0.86**; 0.7 to 0.9; 16 to 32 MB/s |
+| A domains' machine: busy; disk | 2.4 to 3.8; at most 0.2 |
+| A switches' machine: busy; taken by its host | 2.2 to 2.7; 0.2 to 3.7 |
+
+**The answer:** the median is under 2 s, with little margin, and the parent's thread is the limit there. Requests before the cut were slower than with 0.5.0, which was not traced.
+
+## Version 0.6.0 on one machine
+
+### Before the speed work: e3cb9096
+
+One run without plans on 32 vCPUs (Xeon, 2.8 GHz), with async-profiler in all 127 processes. Its p99 was 5,413 ms, and two runs without that profiler took 4,724 and 5,465 ms. Cores are from each thread's `schedstat`.
+
+| | |
+| --- | --- |
+| Flows started; reserved; verified; committed: half and 90%, in ms | 691, 1,993; 1,540, 2,985; 2,882, 4,124; 3,904, 4,881 |
+| Core-seconds in the first 4 s: parents; domains; switches; gateways; idle | 37; 40; 16; 4; 22 |
+| Cores before the cut | 13 |
+| A parent's controller thread: computing; waiting for a core; collections and sleep | 56%; 25%; 19% |
+| The domains' controller threads: computing; waiting for a core | 16; 38 core-seconds |
+| Why the last were last | Standbys waited for the window and for their grants. The 4,700 disconnected diverse flows need two updates in turn, and 700 refusals need several rounds after the others have settled. |
+
+That led to [a shorter wait and a wider window](grant-wait-in-a-storm.md), and to less work on [the parent's thread](prefetching.md), in [its searches and collections](parent-garbage.md), and in [the domains](domain-costs.md).
+
+### After it
+
+One run without plans on 32 vCPUs (AMD EPYC), on a quiet host, of the code of 2f5f8a53 with an open window. The independent checker did not judge it. Times are in ms.
+
+| | |
+| --- | --- |
+| **Reroute p99, and the limit** | **2,651** against 350. Three more runs with either window took 2,706, 2,916 and 3,119. |
+| Flows started; reserved; verified; committed: half and 90% | 417, 931; 931, 1,461; 1,461, 2,013; 1,815, 2,393 |
+| Restored, as half and 99%: one path; a standby; both paths of a disconnected flow; refused | 1,300, 1,638; 1,913, 2,625; 2,425, 2,816; 1,296, 2,726 |
+| Core-seconds in the first 2 s: parents; domains; switches; gateways; idle | 18; 22; 9; 1; 13 |
+| Cores before the cut | 10 |
+| A parent's controller thread: computing; waiting for a core; asleep | 61%; 20%; 19%, with no collection |
+| Why the last were last | They are the standbys, which follow the disconnected flows, and the refusals. |
+
+Network and disk were not sampled again.
+
+### Other cuts
+
+Single runs with the default plans, of the code of 2f5f8a53 and the first form of the wider window, on 32 vCPUs (AMD EPYC). *Wait* is the time for which those waited for their host.
+
+| Case | Wait, s | p99, s | Goal, s | Independent checker | False refusals of the lab's judge |
+| --- | ---: | ---: | ---: | --- | ---: |
+| `fiber-cut-partial` | 259 | 2.7 | 2 | passes | 0 |
+| `fiber-cut-double` | 54 | 6.8; 8.7 | 2 | passes; **14 and 6 disconnected flows are inversions** after 10 s | 3,404 |
+| `busy-links-cut` | 2,268 | no result in 290 s | 2 | | |
+| `carrier-cut` | 1 | 9.4 | 4 | **fails:** one false refusal at the end | 9,662 |
+| `regions-large`, `cut` | 1,049 | not recorded | 4 | | |
+| `fiber-cut-leader-pause` | 4 | 3.7 | 4 | not run | 17 |
+| `fiber-cut-leader-kill` | 0 | 3.6 | 4 | not run | 21 |
+| `fiber-cut-domain-pause` | 1 | 7.9, of which the domain is paused for 7 | 4 | not run | 581 |
+| `blackhole` | 1 | not recorded | 4 | **fails:** four false refusals at the end | 9,252 |
+| `fiber-cut-parent-down` | 1 | 18.1, or 15.1 from the restart | 8 from the restart | not run | 72 |
+
+Before the cut, while plans were built, a request was installed in 213 to 293 ms at p99 in the seven of these runs that recorded it and had a parent.
+
+### What stands in the way
+
+1. **One machine: CPU time.** The storm gets about 25 cores, and the others stay idle while threads wait. Normal hours take 10 of them, and most of that work has a promised detection time, so it cannot yield.
+   Two seconds hold 50 core-seconds, and the cut needs about 68. No function of the domains or the parent has more than a few percent.
+2. **Separate machines: the parent's thread,** which computes for 67 to 90% of the storm. A further factor needs flows in columns, or in shards. Neither was built.
+3. **A shortage: searches that fail.** After a lost carrier the thread is busy for over 8 s, also on a machine of its own. *Simulated*, the searches take 21 CPU-seconds in 5 s, and 63% of that is the search for new pairs.
+4. **A plan is a cliff on a starved machine.** With a fifth of the CPU time withheld, the plan lacked 29,000 flows at the cut, and p99 was 6.7 s. The cut without a plan took 8.4 s there.
+5. **After the parent's restart,** half of the flows start only 9 s later, and the reroute then takes 6 s. That was not worked on.
