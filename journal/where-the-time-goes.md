@@ -208,6 +208,7 @@ One run without plans on 32 vCPUs (Xeon, 2.8 GHz), with async-profiler in all 12
 | | |
 | --- | --- |
 | Flows started; reserved; verified; committed: half and 90%, in ms | 691, 1,993; 1,540, 2,985; 2,882, 4,124; 3,904, 4,881 |
+| Source domains, as half; 90%; last, in ms: half of their flows restored, and 99% | 3,619; 3,701; 3,747 and 5,303; 5,423; 5,485 |
 | Core-seconds in the first 4 s: parents; domains; switches; gateways; idle | 37; 40; 16; 4; 22 |
 | Cores before the cut | 13 |
 | A parent's controller thread: computing; waiting for a core; collections and sleep | 56%; 25%; 19% |
@@ -231,6 +232,12 @@ One run without plans on 32 vCPUs (AMD EPYC), on a quiet host, of the code of 2f
 | Why the last were last | They are the standbys, which follow the disconnected flows, and the refusals. |
 
 Network and disk were not sampled again.
+
+**The comparison with 0.5.0 on one machine failed.** Six alternating runs met a starved host, with 353 to 2,973 s of waiting for it. All three of 0.5.0 and one of 0adf25b4 gave no result in 290 s.
+The next took 29 s at p99, and the lab's judge found 119 unexplained losses and 118 of bystanders, which were not traced. The last took 9.4 s, and passed the independent checker. So the figures above have no run of that checker, and no alternating one.
+
+With plans, two runs of 0adf25b4 on the slower machine of the first table took 1,234 and 544 ms. Both passed the independent checker, and the lab's judge failed them for 639 and 96 false refusals.
+e3cb9096 had such runs there too, and took 422 ms without a violation on a quiet faster machine.
 
 ### Other cuts
 
