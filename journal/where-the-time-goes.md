@@ -236,8 +236,9 @@ Network and disk were not sampled again.
 **The comparison with 0.5.0 on one machine failed.** Six alternating runs met a starved host, with 353 to 2,973 s of waiting for it. All three of 0.5.0 and one of 0adf25b4 gave no result in 290 s.
 The next took 29 s at p99, and the lab's judge found 119 unexplained losses and 118 of bystanders, which were not traced. The last took 9.4 s, and passed the independent checker. So the figures above have no run of that checker, and no alternating one.
 
-With plans, two runs of 0adf25b4 on the slower machine of the first table took 1,234 and 544 ms. Both passed the independent checker, and the lab's judge failed them for 639 and 96 false refusals.
-e3cb9096 had such runs there too, and took 422 ms without a violation on a quiet faster machine.
+With plans, three runs of 0adf25b4 on the slower machine of the first table took 1,234, 544 and 6,870 ms. Their host took 5%, none and 20% of the CPU time before the cut, and the last plan lacked 32,000 flows.
+All passed the independent checker, and the lab's judge failed them for 639, 96 and 937 false refusals.
+Before the speed work, runs there took 472 to 1,022 ms and failed the judge too. On a quiet faster machine, that code took 422 ms without a violation.
 
 ### Other cuts
 
