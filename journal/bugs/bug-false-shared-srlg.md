@@ -13,7 +13,7 @@
 
 Since 0.5.0 the second member forwards on a [provisional path](../provisional-paths.md), but it showed `refused`, and a pinned one had no path.
 
-## The fix
+## The first fix
 
 A contract lists its interior's SRLGs again, with three differences from that attempt, which remove both of the tester's cases:
 
@@ -24,6 +24,26 @@ A contract lists its interior's SRLGs again, with three differences from that at
 **Cost.** If a carrier has added an SRLG and not sent its contract, the earlier member shows `refused` instead of the later one; both forward, as before. The parent learns how many SRLGs a domain has, and can test a guessed ID.
 A contract of an earlier release permits every SRLG until `bulkhead upgrade`.
 
-**What remains.** A liar can still name an SRLG that the contract of a child on that member's path has. The record does not say which leg named it, and the liar's own interior is hidden. What-if shows the refusal.
+**What remained.** A liar can still name an SRLG that the contract of a child on that member's path has. The record does not say which leg named it, and the liar's own interior is hidden. What-if shows the refusal.
 
 **Tests.** In `FalseRefusalTest`: `falseSharedSrlgRefusesNoOtherGroupMember`, which replaces the test that required the refusal, `memberAvoidsAnUncontractedSrlgIfItCan` and `memberThatNeedsAContractedSrlgDisplacesNoOther`.
+
+## The second fix
+
+**Found by** a model-made review of the first, by reading: the hashes had no key, so the parent could test guessed names of private SRLGs. And a contract excused every domain on the path.
+
+- A contract lists only the IDs of its shared SRLGs. `init` and `network apply` compute it from the same file that makes an SRLG shared, and a carrier from its boundary file.
+- `PathSrlgs` checks each leg against the contract of the domain that named it, and the path's record lists the SRLGs that fail. A region passes its own list upward.
+  The inspection after a network change computes the list again, so no mark outlasts a new contract.
+
+| Rejected, by reasoning | Why |
+| --- | --- |
+| A key or a salt for the hashes | A parent that can test a newly shared ID can test any ID. |
+| Commitments that a domain opens when an SRLG becomes shared | Each leg would carry the openings through every region, and the parent would still learn the count. |
+| Permit the SRLGs that became shared after a carrier's contract | A lying carrier could name them until its operator sends another. |
+
+**Cost.** If a carrier has applied a boundary file that shares one of its SRLGs, and the utility has not accepted its new contract, the earlier member shows `refused` instead of the later one. Both forward.
+
+**No fix is possible** for an SRLG of the liar's own contract: an honest domain whose only route lies in it sends the same answers, and the diversity rule then requires the refusal.
+
+**Tests.** `NetworkUpdateTest.parentsInventoryDoesNotDependOnPrivateSrlgs`, and in `FalseRefusalTest`, `srlgOfTheSourcesContractRefusesNoOtherGroupMember` and `srlgOfAnotherDomainsContractRefusesNoOtherGroupMember`.

@@ -12,6 +12,7 @@ import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.IntSets;
 import io.bulkhead.routing.Latency;
+import io.bulkhead.routing.PathSrlgs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -248,9 +249,14 @@ final class Candidate {
     PathRecord createRecord(int pathIndex, boolean isReversed) {
         AbstractPath path = paths.get(pathIndex);
         HeldLeg[] legs = getHeldLegs(pathIndex);
-        int[] srlgs = path.getBoundarySrlgs();
-        for (DomainPlan plan : plans) {
-            srlgs = IntSets.union(srlgs, getHeldSrlgs(plan, pathIndex));
+        PathSrlgs srlgs = new PathSrlgs();
+        srlgs.addBoundarySrlgs(path.getBoundarySrlgs());
+        for (int leg = 0; leg < legs.length; leg++) {
+            srlgs.addLeg(
+                    demand.topology(),
+                    path.getDomain(leg),
+                    legs[leg].getSharedSrlgsList(),
+                    legs[leg].getUncontractedSrlgsList());
         }
         long prefixId = 0;
         if (demand.topology().isRegion(isReversed ? demand.destinationDomain() : demand.sourceDomain())) {
@@ -270,9 +276,7 @@ final class Candidate {
             record.setSourceUplink(isReversed ? destinationUplink : sourceUplink)
                     .setDestinationUplink(isReversed ? sourceUplink : destinationUplink);
         }
-        for (int srlg : srlgs) {
-            record.addSharedSrlgs(srlg);
-        }
+        record.addAllSharedSrlgs(srlgs.listAll()).addAllUncontractedSrlgs(srlgs.listUncontracted());
         if (hasRoute && isReversed) {
             RouteRecord.Builder route =
                     RouteRecord.newBuilder().setPrefixId(prefixId).setEndpoint(demand.sourceEndpoint());

@@ -21,7 +21,9 @@ final class RegionOffer {
             List<HeldLeg.Builder> messages = describeVisits(demand, held, side);
             PathRecord path = held.createRecord(side, false);
             // The parent reads the SRLGs of a side's legs only as one set.
-            messages.get(0).addAllSharedSrlgs(path.getSharedSrlgsList());
+            messages.get(0)
+                    .addAllSharedSrlgs(path.getSharedSrlgsList())
+                    .addAllUncontractedSrlgs(path.getUncontractedSrlgsList());
             nameLegs(demand.topology(), path, messages, legs, HeldLeg.Builder::setId, HeldLeg.Builder::setPrefixId);
             messages.get(0).setPrefixLatencyUs(getPrefixLatencyUs(messages.get(0), path));
             if (demand.spec().getBidirectional()) {

@@ -80,13 +80,12 @@ public record Deployment(Path root) {
                     "domain " + boundary.domain() + " lacks " + omittedIds + ", which the boundary file expects");
         }
         DeploymentWriter writer = new DeploymentWriter(deployment, addresses);
+        DomainInventory renumbered = InventoryNumbers.renumberDomain(inventory, inventory, boundary);
         writer.planDomain(
-                InventoryNumbers.renumberDomain(inventory, inventory, boundary),
-                new DeploymentWriter.Parent(boundary.parentGroup(), caller -> boundary.parents()),
-                false);
+                renumbered, new DeploymentWriter.Parent(boundary.parentGroup(), caller -> boundary.parents()), false);
         writer.writeFiles((identity, hosts, directory) -> SigningRequests.create(
                 identity, directory.resolve(PemFiles.NEXT_KEY), deployment.getRequestFile(identity.name())));
-        deployment.writeOwnContract(inventory);
+        deployment.writeOwnContract(renumbered);
         JsonFiles.write(deployment.getOwnBoundaryFile(), boundary);
         return deployment;
     }

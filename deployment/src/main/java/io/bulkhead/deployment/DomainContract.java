@@ -19,7 +19,7 @@ public record DomainContract(
         boolean listsSrlgs,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
-        List<Integer> srlgHashes) {
+        List<String> sharedSrlgs) {
     public DomainContract {
         if (linkIds.stream().anyMatch(Objects::isNull)
                 || !linkIds.equals(linkIds.stream().sorted().distinct().toList())) {
@@ -37,7 +37,7 @@ public record DomainContract(
                 contract.getLatencyFloorsUsList(),
                 contract.getBandwidthCeilingsKbpsList(),
                 contract.getListsSrlgs(),
-                contract.getSrlgHashesList());
+                contract.getSharedSrlgsList());
     }
 
     static DomainContract readFile(Path file, String domain) throws IOException {
@@ -54,7 +54,7 @@ public record DomainContract(
                 .addAllLatencyFloorsUs(latencyFloorsUs)
                 .addAllBandwidthCeilingsKbps(bandwidthCeilingsKbps)
                 .setListsSrlgs(listsSrlgs)
-                .addAllSrlgHashes(srlgHashes)
+                .addAllSharedSrlgs(sharedSrlgs.stream().sorted().toList())
                 .build();
     }
 

@@ -66,8 +66,8 @@ final class InventoryUpdateTest {
         assertThat(update.north.getLinks(1).getSharedSrlgsList()).containsExactly(0);
         assertThat(InventoryDiff.compare(north, update.north)).isEmpty();
         assertThat(InventoryDiff.compare(parent, update.parent))
-                .singleElement()
-                .hasToString("modify boundary link lease (srlgs [] -> [duct])");
+                .map(InventoryChange::toString)
+                .containsExactly("modify domain north (contract)", "modify boundary link lease (srlgs [] -> [duct])");
     }
 
     @Test

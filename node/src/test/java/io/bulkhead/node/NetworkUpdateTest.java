@@ -118,6 +118,16 @@ final class NetworkUpdateTest {
                 .extracting(SharedSrlg::getId)
                 .containsExactly("duct");
         assertThat(readNorth(master).getLinks(0).getSharedSrlgsList()).containsExactly(0);
+        assertThat(readParent(master).getDomains(0).getContract().getSharedSrlgsList())
+                .containsExactly("duct");
+    }
+
+    @Test
+    void parentsInventoryDoesNotDependOnPrivateSrlgs() throws IOException {
+        String network = NETWORK.formatted(EXTRA_LINKS.formatted(2, "duct"));
+
+        assertThat(splitNetwork(network).parent())
+                .isEqualTo(splitNetwork(network.replace("\"bridge\"", "\"tunnel\", \"pole\"")).parent());
     }
 
     /** An external domain's operator sees only that domain's changes. */

@@ -131,7 +131,8 @@ public final class BoundaryTopology {
                 entry.getContract(),
                 Arrays.stream(exits[domain])
                         .mapToObj(exit -> getLink(exit >> 1).getId())
-                        .toList());
+                        .toList(),
+                inventory.getSharedSrlgsList());
     }
 
     public static <T> int getArraySize(List<T> elements, ToIntFunction<T> getNumber) {

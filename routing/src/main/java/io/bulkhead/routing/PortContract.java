@@ -1,6 +1,7 @@
 package io.bulkhead.routing;
 
 import io.bulkhead.model.Contract;
+import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.network.Contracts;
 import java.util.BitSet;
 import java.util.List;
@@ -11,9 +12,11 @@ public final class PortContract {
     private final int[] floorsUs;
     private final long[] ceilingsKbps;
     private final BitSet coveredPorts = new BitSet();
+    private final BitSet permittedSrlgs = new BitSet();
 
     /** @param linkIds by port index */
-    PortContract(Contract contract, List<String> linkIds) {
+    PortContract(Contract contract, List<String> linkIds, List<SharedSrlg> srlgs) {
+        srlgs.forEach(srlg -> permittedSrlgs.set(srlg.getNumber(), Contracts.permitsSrlg(contract, srlg.getId())));
         portCount = linkIds.size();
         floorsUs = new int[portCount * portCount];
         ceilingsKbps = new long[floorsUs.length];
@@ -39,6 +42,10 @@ public final class PortContract {
 
     public int getFloorUs(int entryIndex, int exitIndex) {
         return floorsUs[entryIndex * portCount + exitIndex];
+    }
+
+    boolean permitsSrlg(int srlg) {
+        return permittedSrlgs.get(srlg);
     }
 
     public boolean permitsBandwidth(int entryIndex, int exitIndex, int bandwidthKbps) {

@@ -46,6 +46,7 @@ final class ChainFixture {
     private final Map<String, String> linkIds = new HashMap<>();
     private final Map<String, Integer> interiorLatenciesUs;
     private final Map<String, Integer> interiorCapacitiesKbps = new HashMap<>();
+    private final Map<String, List<String>> interiorSrlgs = new HashMap<>();
     private int flowCount;
 
     /** A chain is a latency in microseconds, an optional capacity in kbit/s and SRLG, and the domains that such links join: "200/5000/duct a b e". */
@@ -106,9 +107,11 @@ final class ChainFixture {
             String[] words = chain.split(" ", -1);
             String[] numbers = (words[0] + "/1000000").split("/", -1);
             List<String> srlgs = numbers.length > 3 ? List.of(numbers[2]) : List.of();
-            // A chain of one domain sets the capacity of its interior link, and must precede the domain's other chains.
+            // A chain of one domain sets the capacity and the SRLG of its interior link, and must precede the domain's
+            // other chains.
             if (words.length == 2) {
                 interiorCapacitiesKbps.put(words[1], Integer.parseInt(numbers[1]));
+                interiorSrlgs.put(words[1], srlgs);
             }
             for (int index = 2; index < words.length; index++) {
                 Switch from = getOrAddDomain(builder, words[index - 1]).get(1);
@@ -141,7 +144,7 @@ final class ChainFixture {
                             switches.get(1),
                             interiorLatenciesUs.getOrDefault(id, 100),
                             interiorCapacitiesKbps.getOrDefault(id, 1_000_000),
-                            List.of()));
+                            interiorSrlgs.getOrDefault(id, List.of())));
             return switches;
         });
     }

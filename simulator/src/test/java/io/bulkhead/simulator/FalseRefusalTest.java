@@ -235,6 +235,39 @@ class FalseRefusalTest {
         assertThat(fixture.getRecord(first).getState()).isEqualTo(FlowState.INSTALLED);
     }
 
+    /** The duct is inside c, so the contract of the region of x has it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void srlgOfAnotherDomainsContractRefusesNoOtherGroupMember(boolean restartsParent) {
+        ChainFixture fixture = createDuctFixture(true, "0/1000000/duct c", "200 a x e");
+        FlowSpec first = fixture.putFlow(createMember(fixture), 1_000);
+        checkState(fixture.isRoutedThrough(first, "x"));
+        if (restartsParent) {
+            fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 0, true);
+            fixture.runForMs(5_000);
+        }
+
+        FlowSpec second = fixture.putFlow(createMember(fixture).addExcludeDomains("x"), 5_000);
+
+        assertThat(fixture.getRecord(second).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(fixture.getRecord(first).getState()).isEqualTo(FlowState.REFUSED);
+        assertThat(fixture.isForwarding(first)).isTrue();
+    }
+
+    /** The duct is on the interior link of a, which the first member does not use: it starts at the second switch. */
+    @Test
+    void srlgOfTheSourcesContractRefusesNoOtherGroupMember() {
+        ChainFixture fixture = createDuctFixture(false, "0/1000000/duct a", "200 a x e");
+        FlowSpec first = fixture.putFlow(createMember(fixture), 1_000);
+        checkState(fixture.isRoutedThrough(first, "x"));
+
+        FlowSpec second = fixture.putFlow(createMember(fixture).addExcludeDomains("x"), 5_000);
+
+        assertThat(fixture.getRecord(second).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(fixture.getRecord(first).getState()).isEqualTo(FlowState.REFUSED);
+        assertThat(fixture.isForwarding(first)).isTrue();
+    }
+
     /** The claim may be true, and the contract out of date. */
     @Test
     void memberAvoidsAnUncontractedSrlgIfItCan() {

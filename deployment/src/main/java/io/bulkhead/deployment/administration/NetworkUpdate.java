@@ -97,8 +97,7 @@ public final class NetworkUpdate implements AutoCloseable {
         }
         ParentInventory latest = InventoryNumbers.collectElements(latestByGroup.values());
         flat = InventoryNumbers.renumberParent(
-                InventoryNumbers.retainSharedSrlgs(
-                        deployment.replaceExternalContracts(split.parent(), isExternal), latest),
+                deployment.replaceExternalContracts(InventoryNumbers.retainSharedSrlgs(split, latest), isExternal),
                 latest);
         hierarchy
                 .splitInventory(flat)

@@ -12,6 +12,7 @@ import io.bulkhead.model.NextNumbers;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.model.network.Contracts;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.LinkCapacities;
 import java.util.ArrayList;
@@ -200,14 +201,20 @@ public final class InventoryNumbers {
         return all.build();
     }
 
-    /** Returns {@code split} with the shared SRLGs of {@code previous} too. One stays shared, so that its drain keeps its effect. */
-    public static ParentInventory retainSharedSrlgs(ParentInventory split, ParentInventory previous) {
-        ParentInventory.Builder extended = split.toBuilder();
-        Set<String> ids = new HashSet<>(indexSrlgIds(split.getSharedSrlgsList()).values());
+    /** Returns the parent's inventory with the shared SRLGs of {@code previous} too. One stays shared, so that its drain keeps its effect. */
+    public static ParentInventory retainSharedSrlgs(Inventories split, ParentInventory previous) {
+        ParentInventory.Builder extended = split.parent().toBuilder();
+        Set<String> ids =
+                new HashSet<>(indexSrlgIds(extended.getSharedSrlgsList()).values());
         for (SharedSrlg srlg : previous.getSharedSrlgsList()) {
             if (ids.add(srlg.getId())) {
                 extended.addSharedSrlgs(srlg.toBuilder().setNumber(extended.getSharedSrlgsCount()));
             }
+        }
+        for (DomainEntry.Builder domain : extended.getDomainsBuilderList()) {
+            List<String> privateIds = split.domains().get(domain.getNumber()).getPrivateSrlgsList();
+            domain.setContract(
+                    Contracts.addSrlgs(domain.getContract(), privateIds.stream().filter(ids::contains)));
         }
         return extended.build();
     }

@@ -8,18 +8,16 @@ import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SharedSrlg;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Computes and reads the latency floors and bandwidth ceilings between a child's ports, and its SRLGs. */
+/** Computes and reads the latency floors and bandwidth ceilings between a child's ports, and its shared SRLGs. */
 public final class Contracts {
     /** No flow asks for more. */
     static final long UNLIMITED_KBPS = FlowSpecs.MAX_BANDWIDTH_KBPS;
@@ -33,14 +31,11 @@ public final class Contracts {
             graph.addEdge(
                     link.getSwitchA(), link.getSwitchB(), link.getLatencyUs(), LinkCapacities.getReservableKbps(link));
         }
-        Stream<String> sharedIds = listSrlgIds(
-                domain.getSharedSrlgsList(),
-                domain.getLinksList().stream().flatMap(link -> link.getSharedSrlgsList().stream()));
-        Stream<String> privateIds = domain.getLinksList().stream()
-                .flatMap(link -> link.getPrivateSrlgsList().stream())
-                .map(domain::getPrivateSrlgs);
         return addSrlgs(
-                graph.computeContract(), Stream.concat(sharedIds, privateIds).map(Contracts::hashSrlgId));
+                graph.computeContract(),
+                listSrlgIds(
+                        domain.getSharedSrlgsList(),
+                        domain.getLinksList().stream().flatMap(link -> link.getSharedSrlgsList().stream())));
     }
 
     private static Stream<String> listSrlgIds(List<SharedSrlg> srlgs, Stream<Integer> numbers) {
@@ -50,19 +45,20 @@ public final class Contracts {
                 .map(SharedSrlg::getId);
     }
 
-    private static Contract addSrlgs(Contract contract, Stream<Integer> hashes) {
+    /** Returns {@code contract} with {@code sharedIds} too. */
+    public static Contract addSrlgs(Contract contract, Stream<String> sharedIds) {
         return contract.toBuilder()
                 .setListsSrlgs(true)
-                .addAllSrlgHashes(hashes.distinct().sorted().toList())
+                .clearSharedSrlgs()
+                .addAllSharedSrlgs(Stream.concat(contract.getSharedSrlgsList().stream(), sharedIds)
+                        .distinct()
+                        .sorted()
+                        .toList())
                 .build();
     }
 
-    private static int hashSrlgId(String id) {
-        return (int) UUID.nameUUIDFromBytes(id.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
-    }
-
     public static boolean permitsSrlg(Contract contract, String srlgId) {
-        return !contract.getListsSrlgs() || contract.getSrlgHashesList().contains(hashSrlgId(srlgId));
+        return !contract.getListsSrlgs() || Collections.binarySearch(contract.getSharedSrlgsList(), srlgId) >= 0;
     }
 
     /** Joins the contracts of {@code members} by the links between them. Each end of a link is a node. */
@@ -100,9 +96,8 @@ public final class Contracts {
         return addSrlgs(
                 graph.computeContract(),
                 Stream.concat(
-                        listSrlgIds(flat.getSharedSrlgsList(), linkSrlgs.stream())
-                                .map(Contracts::hashSrlgId),
-                        members.stream().flatMap(member -> member.getContract().getSrlgHashesList().stream())));
+                        listSrlgIds(flat.getSharedSrlgsList(), linkSrlgs.stream()),
+                        members.stream().flatMap(member -> member.getContract().getSharedSrlgsList().stream())));
     }
 
     public static int getFloorUs(Contract contract, String entryLinkId, String exitLinkId) {

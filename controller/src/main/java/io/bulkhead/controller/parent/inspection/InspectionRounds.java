@@ -16,8 +16,7 @@ import io.bulkhead.protocol.LegProperties;
 import io.bulkhead.protocol.LegQuery;
 import io.bulkhead.protocol.Overbooking;
 import io.bulkhead.routing.BoundaryTopology;
-import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import io.bulkhead.routing.PathSrlgs;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -154,7 +153,7 @@ final class InspectionRounds {
 
     private LegProperties joinLegs(Round round, InspectedPart part) {
         LegProperties.Builder joined = LegProperties.newBuilder().setIsInvalid(part.overlapsPartners(topology));
-        IntSet srlgs = new IntAVLTreeSet();
+        PathSrlgs srlgs = new PathSrlgs();
         long latencyUs = 0;
         List<PathPart.Visit> visits = part.listVisits(topology);
         joined.setIsComplete(!visits.isEmpty());
@@ -174,11 +173,12 @@ final class InspectionRounds {
                 int firstLegUs = topology.isRegion(visit.domain()) ? leg.getFirstLegLatencyUs() : leg.getLatencyUs();
                 joined.setFirstLegLatencyUs(UnsignedInts.min(firstLegUs, leg.getLatencyUs(), Integer.MAX_VALUE));
             }
-            leg.getSharedSrlgsList().stream()
-                    .limit(MAX_SRLGS_PER_LEG)
-                    .mapToInt(Integer::intValue)
-                    .filter(topology::hasSrlg)
-                    .forEach(srlgs::add);
+            srlgs.addLeg(
+                    topology,
+                    visit.domain(),
+                    leg.getSharedSrlgsList().subList(0, Math.min(leg.getSharedSrlgsCount(), MAX_SRLGS_PER_LEG)),
+                    leg.getUncontractedSrlgsList()
+                            .subList(0, Math.min(leg.getUncontractedSrlgsCount(), MAX_SRLGS_PER_LEG)));
             for (Bottleneck bottleneck : Iterables.limit(leg.getBottlenecksList(), MAX_BOTTLENECKS_PER_LEG)) {
                 joined.addBottlenecks(
                         createBottleneck(visit.domain(), bottleneck.getId(), bottleneck.getAvailableKbps()));
@@ -189,7 +189,7 @@ final class InspectionRounds {
             int link = visit.link();
             if (link != PathPart.NO_LINK && !topology.isOuterLink(link >> 1)) {
                 latencyUs += topology.getLatencyUs(link);
-                srlgs.addAll(topology.getLink(link >> 1).getSharedSrlgsList());
+                srlgs.addBoundarySrlgs(topology.linkSrlgs[link >> 1]);
                 addOverbooking(
                         joined,
                         BoundaryTopology.NO_DOMAIN,
@@ -204,7 +204,8 @@ final class InspectionRounds {
             }
         }
         return joined.setLatencyUs(Ints.saturatedCast(latencyUs))
-                .addAllSharedSrlgs(srlgs)
+                .addAllSharedSrlgs(srlgs.listAll())
+                .addAllUncontractedSrlgs(srlgs.listUncontracted())
                 .build();
     }
 

@@ -129,7 +129,7 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
                                 avoided,
                                 options.avoidedLinks(),
                                 options.keepsReservations()),
-                        GroupMembers.selectRelatedPaths(update, context.parent.topology())));
+                        GroupMembers.selectRelatedPaths(update)));
     }
 
     /** A flow does not return to a domain that has used up a deadline, for one that is overdue for the first time. */

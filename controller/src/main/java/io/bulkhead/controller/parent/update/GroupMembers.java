@@ -8,7 +8,6 @@ import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.controller.parent.state.Validity;
-import io.bulkhead.routing.BoundaryTopology;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +23,14 @@ final class GroupMembers {
         this.context = context;
     }
 
-    static RelatedPaths selectRelatedPaths(Update update, BoundaryTopology topology) {
+    static RelatedPaths selectRelatedPaths(Update update) {
         RelatedPaths related = update.restoration == null
                 ? FlowRules.getRelatedPaths(update.flow)
                 : PinnedPaths.getRelatedPaths(update.flow, update.restoration.lostPath());
         if (update.ignoresGroupSrlgs) {
             return related.ignoreGroupSrlgs();
         }
-        return update.ignoresUncontractedSrlgs ? SrlgClaims.removeUncontracted(related, topology) : related;
+        return update.ignoresUncontractedSrlgs ? SrlgClaims.removeUncontracted(related) : related;
     }
 
     /** A pinned flow could never leave the path that it would get. */

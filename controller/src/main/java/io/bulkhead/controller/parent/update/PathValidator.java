@@ -10,6 +10,7 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.LegProperties;
 import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.routing.PathSrlgs;
 import java.util.Collections;
 import java.util.Set;
 import java.util.SortedSet;
@@ -42,12 +43,16 @@ public final class PathValidator {
         LegProperties minimum = actual.getIsComplete() ? LegProperties.getDefaultInstance() : toProperties(record);
         int latencyUs = Math.max(actual.getLatencyUs(), minimum.getLatencyUs());
         int firstLegLatencyUs = Math.max(actual.getFirstLegLatencyUs(), minimum.getFirstLegLatencyUs());
-        SortedSet<Integer> allSrlgs = new TreeSet<>(actual.getSharedSrlgsList());
-        allSrlgs.addAll(minimum.getSharedSrlgsList());
+        PathSrlgs srlgs = new PathSrlgs();
+        srlgs.addPath(actual.getSharedSrlgsList(), actual.getUncontractedSrlgsList());
+        srlgs.addPath(minimum.getSharedSrlgsList(), minimum.getUncontractedSrlgsList());
+        SortedSet<Integer> allSrlgs = new TreeSet<>(srlgs.listAll());
         if (path.getState() != PathState.LIVE
                 || (latencyUs == record.getLatencyUs()
                         && firstLegLatencyUs == record.getFirstLegLatencyUs()
-                        && allSrlgs.equals(Set.copyOf(record.getSharedSrlgsList())))) {
+                        && allSrlgs.equals(Set.copyOf(record.getSharedSrlgsList()))
+                        && Set.copyOf(srlgs.listUncontracted())
+                                .equals(Set.copyOf(record.getUncontractedSrlgsList())))) {
             return;
         }
         context.paths.correctRecord(
@@ -57,6 +62,8 @@ public final class PathValidator {
                         .setFirstLegLatencyUs(firstLegLatencyUs)
                         .clearSharedSrlgs()
                         .addAllSharedSrlgs(allSrlgs)
+                        .clearUncontractedSrlgs()
+                        .addAllUncontractedSrlgs(srlgs.listUncontracted())
                         .build());
         context.log.publishFlow(path.flow);
         checkPaths(path.direction);
@@ -73,6 +80,7 @@ public final class PathValidator {
                 .setLatencyUs(record.getLatencyUs())
                 .setFirstLegLatencyUs(record.getFirstLegLatencyUs())
                 .addAllSharedSrlgs(record.getSharedSrlgsList())
+                .addAllUncontractedSrlgs(record.getUncontractedSrlgsList())
                 .build();
     }
 
