@@ -75,7 +75,7 @@ final class UpgradeIT {
 
                 servers.start(servers.listServers());
                 servers.waitUntilReady(servers.listServers());
-                if (restoresBackups && !release.precedesReservableRates()) {
+                if (restoresBackups) {
                     resumeAdminToken(servers);
                 }
                 if (release.isOldest()) {
@@ -184,7 +184,7 @@ final class UpgradeIT {
         }
     }
 
-    /** The archive has only a copy of the gateways' revocations, so the restore has suspended the token of config.json. */
+    /** No gateway vouches for the archive's backup, so the restore has suspended the token of config.json. */
     private static void resumeAdminToken(TestDeployment servers) throws IOException {
         List<String> gateways =
                 servers.listServers().stream().filter(ProcessNames::isGateway).toList();

@@ -67,7 +67,10 @@ final class TokenTable {
             }
         }
         GatewayRegistry.Builder next = registry.toBuilder();
-        if (registry.getAwaitedGatewaysCount() > 0) {
+        if (registry.getFileIdsCount() == 0) {
+            // No gateway can vouch for a backup that lists none, such as one from before release 0.5.0.
+            next.setSuspendedBeforeMs(restoredAtMs);
+        } else if (registry.getAwaitedGatewaysCount() > 0) {
             next.setSuspendedBeforeMs(registry.getRestoredAtMs());
         }
         storeRegistry(next.setRestoredAtMs(restoredAtMs)
