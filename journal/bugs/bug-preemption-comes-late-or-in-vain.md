@@ -10,9 +10,13 @@
 | With regions, 4 victims from a crashed domain delayed a preemption by 28 s. | The top group tested the region's session. | A flow whose health names an unreachable source does not yield. The first fix took any `unknown`, and a second tester found that a flow to a crashed domain then never yielded. |
 | With over 16 full links in one leg, victims were cut off again and again. | A reply's overbookings were cut at 16. | The limit is 1,024, and a longer reply fails the trial before any withdrawal. |
 
-**Open.** A new diverse flow displaces another for its second path, although the manual says that a standby displaces nothing. Such a flow forwards nothing until it has both.
+**A contradiction in the manual.** A new diverse flow displaces another for its second path, although the manual said that a standby displaces nothing. Such a flow forwards nothing until it has both.
 Giving it no trial passed the pinned test, and failed `COMPLETENESS` in 7 of the fixed seeds of `RandomScenarioTest`, whose checker requires that preemption. So the manual's two rules conflict for such a flow:
 it has no path at all, and takes only a pair. The change was undone.
+
+The product and the checker are right. The rule for a standby exists so that no flow is cut off for one that forwards anyway. Applied here, it leaves a flow of priority 7 without any path, in favour of one of priority 0 that has consented to yield.
+The lab's judge also requires this preemption. The manual now states the rule for flows that forward, and the pinned test is replaced by `newDiverseFlowPreemptsForItsPair` and `standbyOfAFlowThatForwardsDisplacesNothing`.
+
 On a link above its limit, one trial now frees the operator's excess as well as the urgent flow's bandwidth, as several did before.
 
 **Cost.** While preemptible flows exist, the two further reasons can show up to 1 s later.

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A full link has 1,000 kbit/s. The random scenarios check that no link is overloaded meanwhile. */
 class PreemptionTest {
@@ -390,16 +389,39 @@ class PreemptionTest {
         assertThat(fixture.isRoutedThrough(victim, "c")).isTrue();
     }
 
+    /** It forwards nothing until it has both paths. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void standbyOfANewFlowDisplacesNothing() {
+    void newDiverseFlowPreemptsForItsPair() {
         start(false, "200 a b e", "900/1000 a c e", "100 a a", "100 e e");
-        FlowSpec preemptible =
+        FlowSpec victim =
                 installFlow(createFlow("a", "e", 800, 0).setPreemptible(true).addExcludeDomains("b"));
 
-        fixture.putFlow(createFlow("a", "e", 800, URGENT).addDiversity(Diversity.LINK), 3_000);
+        FlowSpec urgent = fixture.putFlow(createFlow("a", "e", 800, URGENT).addDiversity(Diversity.LINK), 3_000);
 
-        assertInstalled(preemptible);
+        assertInstalled(urgent);
+        assertThat(fixture.getRecord(urgent).getPathsList()).hasSize(2);
+        assertPreempted(victim);
+    }
+
+    /** The urgent flow asks for diversity later, or has lost its standby. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void standbyOfAFlowThatForwardsDisplacesNothing(boolean losesStandby) {
+        start(false, "200 a b e", "900/1000 a c e", "400 a d e", "100 a a", "100 e e");
+        FlowSpec preemptible =
+                installFlow(createFlow("a", "e", 800, 0).setPreemptible(true).addAllExcludeDomains(List.of("b", "d")));
+        FlowSpec.Builder request = createFlow("a", "e", 800, URGENT);
+        FlowSpec urgent = installFlow(losesStandby ? request.addDiversity(Diversity.LINK) : request);
+        fixture.repeatTask(5, () -> assertInstalled(preemptible));
+
+        fixture.cutLink("a-d");
+        if (!losesStandby) {
+            fixture.putFlow(urgent.toBuilder().addDiversity(Diversity.LINK), 0);
+        }
+        fixture.runForMs(10_000);
+
+        assertThat(fixture.getRecord(urgent).getState()).isEqualTo(FlowState.REFUSED);
+        assertThat(fixture.isForwarding(urgent)).isTrue();
     }
 
     @Test
