@@ -127,7 +127,8 @@ final class NetworkUpdateTest {
         String network = NETWORK.formatted(EXTRA_LINKS.formatted(2, "duct"));
 
         assertThat(splitNetwork(network).parent())
-                .isEqualTo(splitNetwork(network.replace("\"bridge\"", "\"tunnel\", \"pole\"")).parent());
+                .isEqualTo(splitNetwork(network.replace("\"bridge\"", "\"tunnel\", \"pole\""))
+                        .parent());
     }
 
     /** An external domain's operator sees only that domain's changes. */

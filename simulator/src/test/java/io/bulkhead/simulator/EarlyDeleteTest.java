@@ -189,6 +189,29 @@ class EarlyDeleteTest {
         assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.DELETED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"a, false", "west, false", "west, true"})
+    void deleteOfAFlowThatLeavesItsQuarantinedSourceEndsWithItsHops(String quarantinedId, boolean isLying) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of("a", "west", "b", "west"), "200 a b c");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "c"), 2_000);
+        long key = fixture.getRecord(flow).getKey();
+        if (isLying) {
+            ScriptedLiar.Script script = fixture.liar.getScript("west");
+            script.commandFilter = commands ->
+                    commands.toBuilder().clearRemovedFlows().clearHops().build();
+            script.reportFilter =
+                    report -> report.toBuilder().addRemovedFlows(key).build();
+        }
+        fixture.quarantineDomain(quarantinedId);
+
+        fixture.deleteFlow(flow, 0);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.getRecord(flow).getState() == FlowState.DELETED))
+                .isLessThan(7_000);
+        assertThat(fixture.isForwarding(flow)).isFalse();
+        assertThat(fixture.getParentMetric("bulkhead_boundary_reserved_kbps")).isZero();
+    }
+
     /** The flow stays inside the liar, but no other child keeps anything for a flow that leaves it. */
     @Test
     void falseConfirmationKeepsNoDeliveryOrCapacityOutsideTheLiar() {

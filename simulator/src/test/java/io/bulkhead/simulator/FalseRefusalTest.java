@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -243,6 +244,14 @@ class FalseRefusalTest {
         FlowSpec first = fixture.putFlow(createMember(fixture), 1_000);
         checkState(fixture.isRoutedThrough(first, "x"));
         if (restartsParent) {
+            // The new leader inspects the path, and x repeats its claim.
+            UnaryOperator<Report> forgeAnswers = fixture.liar.getScript("x").reportFilter;
+            fixture.liar.getScript("x").reportFilter = report -> {
+                Report.Builder forged = forgeAnswers.apply(report).toBuilder();
+                forged.getInspectionRepliesBuilderList()
+                        .forEach(reply -> reply.getLegsBuilderList().forEach(leg -> leg.addSharedSrlgs(0)));
+                return forged.build();
+            };
             fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 0, true);
             fixture.runForMs(5_000);
         }
