@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
 import java.util.Objects;
 import okhttp3.Call;
@@ -30,6 +32,12 @@ public final class EventStream implements AutoCloseable {
     private volatile @Nullable Call currentCall;
     private volatile boolean closed;
     private long lastSequence;
+
+    /**
+     * The events of an unfinished copy, which have ID 0. A gateway ends a stream that it cannot write to, and an interrupted
+     * copy starts again, so a slow listener must get them only after the last one has been read.
+     */
+    private final Deque<String> undeliveredEvents = new ArrayDeque<>();
 
     /** Whether the listener may have flows, which a reset would discard. */
     private boolean hasState;
@@ -75,6 +83,7 @@ public final class EventStream implements AutoCloseable {
                 .header("Last-Event-ID", Long.toString(lastSequence))
                 .build());
         currentCall = call;
+        undeliveredEvents.clear();
         if (closed) {
             return;
         }
@@ -106,9 +115,12 @@ public final class EventStream implements AutoCloseable {
             hasState = false;
             listener.onReset();
         } else if ("flow".equals(type)) {
+            undeliveredEvents.add(data);
+        }
+        while (lastSequence != 0 && !undeliveredEvents.isEmpty() && !closed) {
             hasState = true;
             try {
-                listener.onEvent(EVENT_READER.readValue(data));
+                listener.onEvent(EVENT_READER.readValue(undeliveredEvents.remove()));
             } catch (JsonProcessingException e) {
                 throw new UncheckedIOException(e);
             }
