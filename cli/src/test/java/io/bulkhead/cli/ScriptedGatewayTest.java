@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +78,7 @@ final class ScriptedGatewayTest {
                         .formatted(server.getAddress().getPort()));
         setResponses("/v1/limits", "{'flow_count': 1, 'max_flow_count': 100}");
         setResponses("/v1/endpoints", "{}");
+        setResponses("/v1/orphans", "{'orphans': [], 'unread_domains': []}");
         setResponses("/v1/flows:batch", ACCEPTED);
     }
 
@@ -217,6 +219,33 @@ final class ScriptedGatewayTest {
         assertThat(result.exitCode()).as(result.output()).isZero();
         assertThat(requests).anyMatch(request -> request.contains("\"if_revision\":0"));
         assertThat(listBatches()).last().asString().contains("\"priority\":5", "\"if_revision\":3");
+    }
+
+    /** Another client takes the match of f3 after the validation. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void importThatMeetsAConflictRevertsItsOtherRowsUnlessTheyMayBeOrphans(boolean hasUnreadDomain) throws IOException {
+        String accepted = "{'results': [{'id': 'f1', 'revision': 7}, {'id': 'f2', 'revision': 8}, %s]}";
+        setResponses("/v1/flows", createPage(createFlow("f1", "installed", 5)));
+        setResponses("/v1/orphans", "{'orphans': [], 'unread_domains': [%s]}".formatted(hasUnreadDomain ? "'a'" : ""));
+        setResponses(
+                "/v1/flows:batch",
+                accepted.formatted("{'id': 'f3'}"),
+                accepted.formatted("{'id': 'f3', 'problem': {'status': 409, 'detail': 'has the match of other'}}"));
+        Path sheet = Files.writeString(writeSheet(), "f2,a,b,udp,2,2,1\nf3,a,b,udp,3,2,1\n", StandardOpenOption.APPEND);
+
+        Result result = runCommand("flow import --wait 1ms " + sheet);
+
+        assertThat(result.exitCode()).as(result.output()).isOne();
+        assertThat(result.output()).contains("has the match of other", hasUnreadDomain ? "2 imported." : "0 imported.");
+        assertThat(listBatches()).hasSize(hasUnreadDomain ? 2 : 3);
+        if (!hasUnreadDomain) {
+            assertThat(listBatches())
+                    .last()
+                    .asString()
+                    .containsSubsequence(
+                            "delete", "f2", "\"if_revision\":8", "put", "\"bandwidth_kbps\":1,", "\"if_revision\":7");
+        }
     }
 
     @Test

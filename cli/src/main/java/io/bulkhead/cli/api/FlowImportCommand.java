@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Change;
 import io.bulkhead.client.ChangeResult;
+import io.bulkhead.client.Flow;
 import io.bulkhead.client.FlowQuery;
 import io.bulkhead.client.Problem;
 import io.bulkhead.model.FlowFiles;
@@ -15,6 +16,7 @@ import io.bulkhead.model.FlowSheet.Row;
 import io.bulkhead.model.FlowSheet.RowError;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.RefusalReason;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,7 +61,7 @@ final class FlowImportCommand extends ApiCommand {
     /** How the valid rows compare with the stored flows. */
     private record Difference(int newCount, int unchangedCount, List<String> replacedIds) {}
 
-    private record StoredFlow(FlowSpec spec, long revision, boolean isRefused) {}
+    private record StoredFlow(FlowSpec spec, long revision, boolean isRefused, boolean isWithheld) {}
 
     /** {@code deleted} counts the flows that another client has deleted since. */
     private record States(long installed, long refused, long pending, long deleted) {}
@@ -84,6 +86,7 @@ final class FlowImportCommand extends ApiCommand {
 
     private final List<RowError> errors = new ArrayList<>();
     private final Map<String, StoredFlow> storedFlows = new HashMap<>();
+    private final ImportRollback rollback = new ImportRollback();
 
     @Override
     protected int execute(BulkheadClient client) throws IOException, InterruptedException {
@@ -129,9 +132,16 @@ final class FlowImportCommand extends ApiCommand {
         client.forEachFlow(FlowQuery.ALL, flow -> {
             if (!flow.deleteRequested()) {
                 storedFlows.put(
-                        flow.id(), new StoredFlow(flow.spec(), flow.revision(), flow.state() == FlowState.REFUSED));
+                        flow.id(),
+                        new StoredFlow(
+                                flow.spec(), flow.revision(), flow.state() == FlowState.REFUSED, isWithheld(flow)));
             }
         });
+    }
+
+    private static boolean isWithheld(Flow flow) {
+        return flow.reason() == RefusalReason.WITHHELD
+                || flow.receivers().stream().anyMatch(receiver -> receiver.reason() == RefusalReason.WITHHELD);
     }
 
     private @Nullable FlowSpec findStoredSpec(Row row) {
@@ -157,19 +167,27 @@ final class FlowImportCommand extends ApiCommand {
         errors.add(new RowError(row.lineNumber(), error + row.explainKeptFields(error, findStoredSpec(row))));
     }
 
-    /** Returns the imported rows. A row whose flow another client has changed meanwhile is merged and sent again. */
+    /** Returns the imported rows. A row whose flow another client has changed meanwhile is merged and sent again. If a row is rejected even so, the others are reverted. */
     private List<Row> importRows(BulkheadClient client, List<Row> rows) throws IOException {
         List<Row> importedRows = new ArrayList<>();
+        boolean isReversible = !skipInvalid && rows.size() > 1 && !ImportRollback.mayHaveOrphans(client);
         try {
-            Map<Row, Problem> rejections = uploadRows(client, rows, importedRows);
+            Map<Row, Problem> rejections = uploadRows(client, rows, importedRows, false);
             for (int round = 1;
                     round < MAX_UPLOAD_ROUND_COUNT
                             && rejections.values().stream().anyMatch(problem -> problem.status() == 412);
                     round++) {
                 loadStoredFlows(client);
-                rejections = uploadRows(client, List.copyOf(rejections.keySet()), importedRows);
+                rejections = uploadRows(
+                        client, List.copyOf(rejections.keySet()), importedRows, round == MAX_UPLOAD_ROUND_COUNT - 1);
             }
             rejections.forEach((row, problem) -> addError(row, problem.detail()));
+            if (isReversible && !rejections.isEmpty() && !importedRows.isEmpty()) {
+                printMessage("The flows have changed since the validation; reverting " + importedRows.size()
+                        + " imported rows");
+                Set<String> remainingIds = rollback.revertPuts(client);
+                importedRows.removeIf(row -> !remainingIds.contains(row.spec().getId()));
+            }
         } catch (IOException e) {
             throw new IOException(
                     importedRows.size() + " of " + rows.size() + " rows are imported, and one more batch may be;"
@@ -183,17 +201,19 @@ final class FlowImportCommand extends ApiCommand {
      * Adds the accepted rows to {@code importedRows}, and returns the others. Batches are sent in file order, which
      * decides the flows that get scarce capacity.
      */
-    private Map<Row, Problem> uploadRows(BulkheadClient client, List<Row> rows, List<Row> importedRows)
-            throws IOException {
+    private Map<Row, Problem> uploadRows(
+            BulkheadClient client, List<Row> rows, List<Row> importedRows, boolean isLastRound) throws IOException {
         Map<Row, Problem> rejections = new LinkedHashMap<>();
         int sentCount = 0;
         for (List<Row> batch : Lists.partition(rows, BulkheadClient.MAX_BATCH_SIZE)) {
-            List<ChangeResult> results =
-                    client.submitBatch(batch.stream().map(this::createPut).toList(), false);
+            List<ChangeResult> results = client.submitBatch(
+                    batch.stream().map(row -> createPut(row, isLastRound)).toList(), false);
             for (int index = 0; index < batch.size(); index++) {
                 Problem problem = results.get(index).problem();
                 if (problem == null) {
                     importedRows.add(batch.get(index));
+                    addInverse(
+                            batch.get(index).spec().getId(), results.get(index).revision());
                 } else {
                     rejections.put(batch.get(index), problem);
                 }
@@ -206,11 +226,25 @@ final class FlowImportCommand extends ApiCommand {
         return rejections;
     }
 
-    /** The precondition protects a rule that another operator sets during the import. */
-    private Change createPut(Row row) {
+    private void addInverse(String id, long revision) {
+        StoredFlow stored = storedFlows.get(id);
+        if (stored == null) {
+            rollback.addPut(id, null, revision);
+        } else if (stored.isWithheld()) {
+            // A put of the earlier request would reopen access that had been withdrawn.
+            rollback.addIrreversiblePut(id);
+        } else if (stored.revision() != revision) {
+            rollback.addPut(id, stored.spec(), revision);
+        }
+    }
+
+    /** The precondition protects a rule that another operator sets during the import, and the request to which a rollback returns. */
+    private Change createPut(Row row, boolean isLastRound) {
         StoredFlow stored = storedFlows.get(row.spec().getId());
         Change put = Change.createPut(row.mergeSpec(findStoredSpec(row)));
-        return row.omitsFields() ? put.withExpectedRevision(stored == null ? 0 : stored.revision()) : put;
+        return row.omitsFields() || !isLastRound
+                ? put.withExpectedRevision(stored == null ? 0 : stored.revision())
+                : put;
     }
 
     /** Counts, by field, the flows that keep a stored rule because their row omits it. */
