@@ -60,4 +60,4 @@ A client that repeated a batch of 2,000 stale conditions filled the reply cache 
 Rejections are also stored by their differences from the one before: under 14 bytes each in `AccessTablesTest`, instead of about 60. The script now sends all its 800 batches without a 429.
 Queued batches and reads take turns by token.
 
-**Not shared.** The parent's backlog, which drains by itself and refuses batches first, and the flow limits. About ten tokens that each exhaust a limit leave nothing.
+**Not shared.** The flow limits; the parent's backlog [is shared now](bugs/bug-one-token-fills-backlog.md). About ten tokens that each exhaust a limit leave nothing.

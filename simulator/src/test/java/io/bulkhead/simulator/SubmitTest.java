@@ -111,6 +111,37 @@ class SubmitTest {
         assertThat(sendRequest(request)).extracting(Outcome::getCode).containsExactly(REVISION_MISMATCH);
     }
 
+    /** The source domain is paused, so the 60,000 flows stay in the backlog. */
+    @Test
+    void backlogOfOneTokenRefusesNoBatchOfAnother() {
+        cluster.getGroup("a").injectFault(Group.Fault.PAUSE, 60 * SECOND_NS, true);
+        List<List<Outcome>> replies = new ArrayList<>();
+        for (int firstPort = 1; firstPort < 60_000; firstPort += 5_000) {
+            sendPuts("importer", firstPort, 5_000, 10, replies);
+        }
+        sendPuts("importer", 1, 2, 20, replies);
+        sendPuts("console", 1, 2, 30, replies);
+        while (replies.size() < 14) {
+            scheduler.runFor(SECOND_NS / 1_000);
+        }
+
+        assertThat(replies.get(12)).extracting(Outcome::getCode).containsOnly(Outcome.Code.OVERLOADED);
+        assertThat(replies.get(13)).extracting(Outcome::getCode).containsOnly(ACCEPTED);
+    }
+
+    private void sendPuts(String owner, int firstPort, int count, int bandwidthKbps, List<List<Outcome>> replies) {
+        GatewayMessage.Builder request = GatewayMessage.newBuilder();
+        request.getCallerBuilder().setName(owner).setIdempotencyKey(100L * firstPort + bandwidthKbps);
+        for (int port = firstPort; port < firstPort + count; port++) {
+            request.getSubmitBuilder()
+                    .addChangesBuilder()
+                    .setPut(createSpec("f" + port, port).setPort(port).setBandwidthKbps(bandwidthKbps));
+        }
+        cluster.getOperator()
+                .sendRequest(
+                        request, reply -> replies.add(reply.getSubmitReply().getOutcomesList()));
+    }
+
     @Test
     void storesProgressOfReoptimizationInItsReply() {
         submitChange(FlowChange.newBuilder().setPut(createSpec("f1", 1)));

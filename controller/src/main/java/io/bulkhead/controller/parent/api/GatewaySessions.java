@@ -115,7 +115,9 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
     private LeaderMessage executeRequest(GatewayMessage message) {
         LeaderMessage.Builder reply = LeaderMessage.newBuilder();
         switch (message.getBodyCase()) {
-            case SUBMIT -> reply.setSubmitReply(requests.handleSubmit(message.getSubmit()));
+            case SUBMIT ->
+                reply.setSubmitReply(requests.handleSubmit(
+                        message.getSubmit(), message.getCaller().getName()));
             case GET_SEQUENCE, REPORT_CONDITIONS ->
                 reply.setSequenceReply(SequenceReply.newBuilder()
                         .setSequence(feed.getSequence())

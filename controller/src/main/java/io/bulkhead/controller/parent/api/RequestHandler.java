@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates operators' changes and applies them to the flow table. */
 public final class RequestHandler {
-    /** With more writes or updates than this outstanding, changes are turned away rather than queued. */
+    /** With more writes or updates than this outstanding, as {@link BacklogShares} counts them, changes are turned away rather than queued. */
     private static final int MAX_BACKLOG = 200_000;
 
     /**
@@ -56,6 +56,7 @@ public final class RequestHandler {
     private final UpdateEngine engine;
     private final LogBatch batch;
     private final Counters counters;
+    private final BacklogShares backlogShares = new BacklogShares();
 
     public RequestHandler(ParentContext context, UpdateEngine engine) {
         topology = context.topology();
@@ -67,10 +68,11 @@ public final class RequestHandler {
     }
 
     /** The reply must not be sent before this step is committed. */
-    public SubmitReply handleSubmit(Submit submit) {
+    public SubmitReply handleSubmit(Submit submit, String owner) {
         int backlog = engine.getQueuedCount() + batch.getUncommittedWriteCount();
-        boolean isOverloaded = backlog > MAX_BACKLOG
-                || (backlog > MAX_BATCH_BACKLOG
+        long charge = backlogShares.computeCharge(owner, backlog);
+        boolean isOverloaded = charge > MAX_BACKLOG
+                || (charge > MAX_BATCH_BACKLOG
                         && submit.getChangesCount() > 1
                         && submit.getChangesList().stream().anyMatch(this::changesStoredFlow));
         if (submit.hasMaxFlowCount()) {
@@ -85,6 +87,11 @@ public final class RequestHandler {
                     isOverloaded
                             ? buildError(Outcome.Code.OVERLOADED, "", "", backlog + " changes are waiting")
                             : handleChange(change, submit.getDryRun(), overlay, quota));
+        }
+        if (!submit.getDryRun()) {
+            backlogShares.addChanges(owner, (int) reply.getOutcomesList().stream()
+                    .filter(outcome -> outcome.getCode() == Outcome.Code.ACCEPTED)
+                    .count());
         }
         return reply.build();
     }

@@ -311,7 +311,7 @@ public final class Operations {
                 .addChanges(FlowChange.newBuilder().setPut(spec))
                 .setDryRun(true)
                 .build();
-        Outcome outcome = requests.handleSubmit(validation).getOutcomes(0);
+        Outcome outcome = requests.handleSubmit(validation, "").getOutcomes(0);
         if (outcome.getCode() == Outcome.Code.ACCEPTED) {
             dryRuns.startRun(
                     FlowSpecs.validate(spec),
