@@ -29,3 +29,14 @@ That is [fixed for the case](bug-old-disks-behind-disconnected-switches.md) that
 
 **A regression of the fix,** found by a model-made tester: in a new deployment, a port that had never been up on a late switch kept drains unconfirmed without a bound.
 Only a port's token showed that its switch was read. A report that it is down now does too. Test: `UnconfirmedLogTest.linkThatWasNeverUpIsConfirmedOnceItsSwitchesAreRead`.
+
+## An interior link
+
+With old disks at the group and both ends, a boundary link between disconnected switches is unconfirmed beside intact groups too, as `linkBetweenUnreadSwitchesIsUnconfirmedBesideIntactGroups` shows without a change.
+A model-made review of that case found the same mistake inside a domain: its answer to a drain counted only the legs that it knew. With old disks and one or both switches disconnected, a link with a lost flow had neither a leg nor a reservation.
+
+**Fix.** The answer counts the element as held while a switch is ahead of the log, or while both ends of one of its links are unread. A fenced switch does not count, here or for a shared SRLG.
+
+**Cost.** After any failover of a domain, the drain of a link between two disconnected switches stays `draining` until one is read.
+
+**Tests.** `interiorLinkOfALostFlowIsInUseUntilItsSwitchesAreRead`, `deadSwitchKeepsNoInteriorLinkInUseAfterLostDisks`.

@@ -8,6 +8,8 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.InteriorReply;
+import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
@@ -19,6 +21,7 @@ import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -135,6 +138,57 @@ class UnconfirmedLogTest {
         assertUnconfirmed(createLink("a-b"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void linkBetweenUnreadSwitchesIsUnconfirmedBesideIntactGroups(boolean hasRegions) {
+        chain = createChain(hasRegions ? Map.of("a", "west", "b", "west", "c", "east", "d", "east") : Map.of());
+        List<Group> groups = Stream.of("a", "b", hasRegions ? "west" : Network.PARENT_GROUP)
+                .map(chain.cluster::getGroup)
+                .toList();
+        chain.runForMs(5_000);
+        groups.forEach(Group::saveBackup);
+        chain.putFlow(chain.createFlow("a", "b"), 2_000);
+
+        listLinkEnds("a-b").forEach(node -> node.getHost().setIsolated(true));
+        groups.forEach(group -> group.loseDisks(true, SECOND_NS));
+        chain.runForMs(15_000);
+
+        assertThat(listUnconfirmedDomains(createLink("a-b"))).isNotEmpty();
+    }
+
+    /** With one isolated switch the other shows the loss, and with two nothing does. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void interiorLinkOfALostFlowIsInUseUntilItsSwitchesAreRead(int isolatedCount) {
+        chain.runForMs(5_000);
+        chain.cluster.getGroups().forEach(Group::saveBackup);
+        FlowSpec flow = chain.putFlow(chain.createFlow("b", "c"), 2_000);
+
+        listLinkEnds("b")
+                .subList(0, isolatedCount)
+                .forEach(node -> node.getHost().setIsolated(true));
+        chain.cluster.getGroups().forEach(group -> group.loseDisks(true, SECOND_NS));
+        chain.runForMs(15_000);
+        checkState(chain.isForwarding(flow));
+        assertThat(isInteriorLinkInUse("b")).isTrue();
+
+        setSwitchesIsolated(false);
+        chain.runForMs(15_000);
+        new OrphanClient(chain).discardAllOrphans();
+        chain.runForMs(5_000);
+        assertThat(isInteriorLinkInUse("b")).isFalse();
+    }
+
+    @Test
+    void deadSwitchKeepsNoInteriorLinkInUseAfterLostDisks() {
+        chain.fabric.setSwitchDown(chain.getWire("b").from(), true, ChainFixture.MS);
+
+        chain.cluster.getGroup("b").loseDisks(false, SECOND_NS);
+        chain.runForMs(15_000);
+
+        assertThat(isInteriorLinkInUse("b")).isFalse();
+    }
+
     @Test
     void flowStaysWhenItsSwitchesReconnectToGroupsWithOldDisks() {
         FlowSpec flow = loseFlowWithOldDisks(listLinkEnds("a-b"));
@@ -186,6 +240,19 @@ class UnconfirmedLogTest {
         chain.runForMs(15_000);
         checkState(chain.isForwarding(flow));
         return flow;
+    }
+
+    /** Returns whether the domain's answer keeps a drain of its interior link from completing. */
+    private boolean isInteriorLinkInUse(String domainId) {
+        List<InteriorReply> replies = new ArrayList<>();
+        chain.cluster.sendInteriorRequest(
+                domainId,
+                InteriorRequest.newBuilder()
+                        .setGetFootprint(createLink(domainId))
+                        .build(),
+                replies::add);
+        chain.measureMsUntil(() -> !replies.isEmpty());
+        return replies.get(0).getIsHeld() || replies.get(0).getIsReserved();
     }
 
     private List<SwitchNode> listLinkEnds(String name) {

@@ -78,7 +78,8 @@ final class GatewayService implements PeerHandler<InteriorRequest, InteriorReply
         } else if (drain != null) {
             reply.addDrains(drain);
         }
-        reply.setIsHeld(context.holds.streamLegs().anyMatch(selection::isCrossedBy))
+        reply.setIsHeld(context.holds.streamLegs().anyMatch(selection::isCrossedBy)
+                        || selection.mayHaveUnknownLegs(context))
                 .setIsReserved(selection.hasReservation())
                 .getFootprintBuilder()
                 .addAllLegIds(selection.findLegIds(context));

@@ -7,6 +7,7 @@ import io.bulkhead.protocol.Element;
 import io.bulkhead.routing.Leg;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,20 +74,36 @@ public final class InteriorSelection {
         return switches.get(leg.getStartSwitch());
     }
 
-    /** Returns whether a selected link, or a link of a selected switch, has reserved capacity. */
-    public boolean hasReservation() {
+    /** Returns the selected links, and those of the selected switches. */
+    private Stream<InteriorLink> streamLinks() {
         return interior.inventory.getLinksList().stream()
                 .filter(link -> links.get(link.getNumber())
                         || switches.get(link.getSwitchA())
-                        || switches.get(link.getSwitchB()))
+                        || switches.get(link.getSwitchB()));
+    }
+
+    public boolean hasReservation() {
+        return streamLinks()
                 .flatMapToInt(link -> IntStream.of(2 * link.getNumber(), 2 * link.getNumber() + 1))
                 .anyMatch(link ->
                         interior.router.getLedger().getResidualKbps(link) < interior.graph.getCapacityKbps(link));
     }
 
-    /** A switch that is ahead of the log may start legs on any link. */
+    /**
+     * A switch that is ahead of the log may start legs on any link, unless it is fenced. A leg has a rule at both ends of each
+     * link, so only a link between two unread switches can have one without a sign of the loss.
+     */
     public boolean mayHaveUnknownLegs(DomainContext context) {
-        return !isEmpty() && context.generations.isAnyAhead();
+        SwitchGenerations generations = context.generations;
+        IntPredicate mayForward = number -> !interior.network.isSwitchSettled(number, false);
+        IntPredicate isUnknown = mayForward.and(generations::isUnread);
+        return !isEmpty()
+                && (interior.inventory.getSwitchesList().stream()
+                                .mapToInt(SwitchEntry::getNumber)
+                                .anyMatch(mayForward.and(generations::isAhead).or(generations::isPartlyAdopted))
+                        || streamLinks()
+                                .anyMatch(link ->
+                                        isUnknown.test(link.getSwitchA()) && isUnknown.test(link.getSwitchB())));
     }
 
     /** Returns the IDs of the installed and held legs that cross the selection, sorted. */
