@@ -9,7 +9,7 @@ with a load average of up to 260, so no time here is a measurement. It found no 
 | Finding | Outcome |
 | --- | --- |
 | A stalled domain delayed other flows' standbys by over one deadline, through the window of negotiations. | Fixed in 2a374eb3, and measured again. |
-| The import of an orphan raised `domain_unreachable` for 1 s. The takeover restarts the source domain's session. No packet of the two observed flows was lost. | Open. |
+| The import of an orphan raised `domain_unreachable` for 1 s. The takeover restarts the source domain's session. No packet of the two observed flows was lost. | [Fixed](bugs/bug-survey-raises-unreachable.md). |
 | The manual omitted the ID of `what-if flow`, and the output and exit code of `what-if cut`. | Fixed in d24ed3a8. |
 | Availability showed 0.17 s for an outage that lost 0.65 s of packets. | As documented: it reports health, not packets. |
 

@@ -15,7 +15,18 @@ At first that excluded a source that had lost its requests. In the top group it 
 **Test.** `FrozenRouteTest`. The tester's script now shows 1,950 of 2,000 kbit/s, and 200 of 200 packets.
 
 **Rejected, by reasoning.** Without the credit, the takeover of an orphan on a full link would be refused. A floor at the listed orphans' bandwidth would let a liar keep both routes by inventing orphans.
-A logged reduction could return with a backup, and throttle later flows.
 
-**Open.** Both reservations stay if the parent's controller restarts during the move, while the source has an unread switch, whose orphans may need any rate. A region's own routes also keep both until its parent has assigned the flows.
-`failoverReservesNothingTwiceForASourceWithAnUnreadSwitch` is expected to fail. Logging the draining path for the next leader was rejected by reasoning: that leader cannot tell whether the hops have lost it already, and a second reduction would throttle the orphans.
+## Across a failover
+
+Both reservations still stayed if the parent restarted during the move, while the source had an unread switch, whose orphans may need any rate. Logging the reduction had been rejected by reasoning, twice.
+
+| Objection | Answer in `SealedRoutes` |
+| --- | --- |
+| The next leader cannot tell whether the hops have lost the path already. | The log has the hops from before the first move, and each path that leaves. Their difference is a bound, which can be applied any number of times. |
+| The record could return with old disks, and throttle later flows. | Its route is sealed: no path joins it, even after it has thawed. |
+
+A leader applies that bound beside its own memory, since old disks can lack some of the paths that have left.
+
+**Cost.** Two new tables, with one record for each such route and each path that leaves it during the recovery. Later flows with the same legs get a second route.
+
+**Tests.** The former pin `failoverReservesNothingTwiceForASourceWithAnUnreadSwitch`, failovers at four times of a move, and `oldDisksOfAMoveThrottleNoLaterFlow`.

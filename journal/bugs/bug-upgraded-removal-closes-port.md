@@ -1,4 +1,4 @@
-# A pending delete of 0.3.0 closes a boundary link (open)
+# A pending delete of 0.3.0 closes a boundary link
 
 **Found by** a model-made tester, on real processes.
 
@@ -6,7 +6,10 @@
 
 **Cause.** That release stored no route label for a retiring path. The domain could not notice a reuse of the label, so `PortLoads` closes the port.
 
-**Possible fix.** The parent could send the labels of each pending removal that a Hello lists. It has them only while the route has not failed, and a region would have to supply them too.
-Opening the port without the label was rejected: if the route has failed and its label is issued again, the disconnected switch's packets reach another flow's destination.
+**Fix.** The parent or region answers the pending removals of a Hello with the leg and the label of each of their paths. The domain logs the labels that it lacks, and opens the port.
 
-**Test.** `StaleLabelTest.pendingRemovalWithoutALabelLeavesItsExitPortUsable` is expected to fail.
+**Cost.** One field in the first Commands of a session.
+
+**Open.** If the route has failed too, no store has its label, and the port stays closed. Opening it was rejected: if the label is issued again, the disconnected switch's packets reach another flow's destination.
+
+**Tests.** `StalePathTest.parentSuppliesTheLabelOfAPendingRemoval`. `StaleLabelTest.pendingRemovalWithoutALabelLeavesItsExitPortUsable`, whose parent supplies none, is expected to fail.

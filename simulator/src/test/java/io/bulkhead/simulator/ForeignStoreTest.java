@@ -7,10 +7,13 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A domain's store is from a deployment with another {@code leg_id_key}, as after the restore of a backup without an inventory. */
 class ForeignStoreTest {
@@ -31,8 +34,38 @@ class ForeignStoreTest {
                 .containsOnly(FlowState.INSTALLED);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "a, false, true", "b, false, true", "c, false, true", "b, false, false",
+        "a, true, true", "b, true, true", "c, true, true", "d, true, true"
+    })
+    void domainWithAnotherKeyKeepsEveryPath(String domainId, boolean hasRegions, boolean restoresGroups) {
+        ChainFixture chain = new ChainFixture(
+                Conditions.FAST,
+                hasRegions ? Map.of("a", "west", "b", "west", "c", "east", "d", "east") : Map.of(),
+                "200 a b c d");
+        List<FlowSpec> flows = List.of(
+                chain.putFlow(chain.createFlow("a", "d"), 1_000),
+                chain.putFlow(chain.createFlow("a", "d").setPinned(true), 1_000),
+                chain.putFlow(chain.createFlow("a", "b"), 1_000),
+                chain.putFlow(chain.createFlow("b", "c"), 1_000));
+        chain.cluster.getGroups().forEach(Group::saveBackup);
+        chain.repeatTask(5, () -> assertThat(flows).allMatch(chain::isForwarding));
+
+        chain.cluster.changeDomainInventory(domainId, inventory -> inventory.setLegIdKey(inventory.getLegIdKey() + 1));
+        Group domain = chain.cluster.getGroup(domainId);
+        domain.loseDisks(false, SECOND_NS);
+        chain.cluster.getGroups().stream()
+                .filter(group -> restoresGroups && group != domain)
+                .forEach(group -> group.restoreBackup(SECOND_NS));
+        chain.runForMs(15_000);
+        chain.cluster.getGroups().forEach(group -> group.injectFault(Group.Fault.KILL, SECOND_NS, true));
+        chain.runForMs(10_000);
+
+        assertThat(flows).map(flow -> chain.getRecord(flow).getState()).containsOnly(FlowState.INSTALLED);
+    }
+
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void domainWithAnotherKeyInterruptsNoTransitFlow() {
         ChainFixture chain = new ChainFixture("200 a b c");
         FlowSpec transit = chain.putFlow(chain.createFlow("a", "c"), 1_000);

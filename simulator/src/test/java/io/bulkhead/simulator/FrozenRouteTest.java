@@ -8,13 +8,14 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A flow that leaves a route with an orphan takes its reservation along, and the orphan keeps its own. */
 class FrozenRouteTest {
@@ -85,7 +86,6 @@ class FrozenRouteTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void failoverReservesNothingTwiceForASourceWithAnUnreadSwitch() {
         start(false);
         String source = NetworkBuilder.getEndpointId("a", 1);
@@ -96,6 +96,96 @@ class FrozenRouteTest {
         chain.getWire("a").from().getHost().setIsolated(true);
         chain.cluster.getGroup("a").loseDisks(false, SECOND_NS);
         failOverDuringTakeover();
+    }
+
+    /** The stored flow's path is unconfirmed, and the orphan at the unread switch is not listed. Both keep their rate. */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 20", "false, 60", "false, 150", "true, 20"})
+    void failoverDuringAMoveKeepsExactlyTheRatesOfAnUnreadSwitch(boolean hasRegions, int failoverDelayMs) {
+        start(hasRegions);
+        large = large.toBuilder()
+                .setSource(NetworkBuilder.getEndpointId("a", 1))
+                .build();
+        chain.putFlow(chain.createFlow("a", "c").setBandwidthKbps(SMALL_KBPS), 1_000);
+        getParent().saveBackup();
+        putFlows();
+        chain.getWire("a").from().getHost().setIsolated(true);
+        chain.cluster.getGroup("a").loseDisks(false, SECOND_NS);
+        restoreParent();
+        chain.putFlow(large.toBuilder(), 0);
+        chain.measureMsUntil(() -> hops.size() > 1);
+        chain.runForMs(failoverDelayMs);
+
+        for (int count = 0; count < 2; count++) {
+            getParent().injectFault(Group.Fault.KILL, SECOND_NS, true);
+            chain.runForMs(12_000);
+
+            assertThat(hops.get(frozenLabel).getRateKbps()).isEqualTo(2 * SMALL_KBPS);
+            assertThat(hops.get(chain.getRouteLabel(large)).getRateKbps()).isEqualTo(LARGE_KBPS);
+        }
+    }
+
+    /** A recovering leader cannot tell that its disks are old, so it applies their reduction again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oldDisksOfAMoveThrottleNoLaterFlow(boolean restartsAfterThaw) {
+        start(false);
+        getParent().saveBackup();
+        putFlows();
+        restoreParent();
+        chain.putFlow(large.toBuilder(), 3_000);
+        getParent().saveBackup();
+        chain.deleteFlow(large, 2_000);
+        chain.putFlow(small.toBuilder(), 8_000);
+        if (restartsAfterThaw) {
+            getParent().injectFault(Group.Fault.KILL, SECOND_NS, true);
+            chain.runForMs(8_000);
+        }
+        int laterLabel = chain.getRouteLabel(chain.putFlow(chain.createFlow("a", "c"), 2_000));
+        long laterKbps = hops.get(laterLabel).getRateKbps();
+
+        getParent().loseDisks(true, SECOND_NS);
+        chain.runForMs(12_000);
+
+        assertThat(hops.get(laterLabel).getRateKbps()).isEqualTo(laterKbps);
+    }
+
+    /** The dead switch has a flow on the route, and its neighbour drops its packets. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deadSwitchFreezesNoRouteBeyondItsFenceAfterAPowerLoss(boolean hasRegions) {
+        start(hasRegions);
+        chain.putFlow(large.toBuilder(), 1_000);
+        chain.putFlow(small.toBuilder().setSource(NetworkBuilder.getEndpointId("a", 1)), 1_000);
+
+        chain.cluster.getGroups().forEach(group -> group.injectFault(Group.Fault.KILL, 2 * SECOND_NS, true));
+        chain.fabric.getDomainSwitches("a").forEach(node -> chain.fabric.setSwitchDown(node, true, ChainFixture.MS));
+        chain.runForMs(1_000);
+        chain.fabric.setSwitchDown(chain.getWire("a").to(), false, ChainFixture.MS);
+        chain.runForMs(20_000);
+
+        assertThat(chain.getRecord(small).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(sumHopRatesKbps()).isEqualTo(SMALL_KBPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deadSwitchFreezesNoRouteBeyondItsFenceAfterLostDisks(boolean hasRegions) {
+        start(hasRegions);
+        String source = NetworkBuilder.getEndpointId("a", 1);
+        int label = chain.getRouteLabel(chain.putFlow(small.toBuilder().setSource(source), 1_000));
+        chain.cluster.getGroups().forEach(Group::saveBackup);
+        chain.putFlow(large.toBuilder(), 1_000);
+        SwitchNode dead = chain.getWire("a").from();
+
+        chain.cluster.getGroups().forEach(group -> group.restoreBackup(2 * SECOND_NS));
+        chain.fabric.setSwitchDown(dead, true, ChainFixture.MS);
+        chain.runForMs(20_000);
+
+        assertThat(hops.get(label).getRateKbps()).isEqualTo(SMALL_KBPS);
+        FlowSpec later =
+                chain.putFlow(chain.createFlow("a", "c").setSource(source).setBandwidthKbps(LARGE_KBPS), 3_000);
+        assertThat(chain.getRouteLabel(later)).isEqualTo(label);
     }
 
     private void failOverDuringTakeover() {

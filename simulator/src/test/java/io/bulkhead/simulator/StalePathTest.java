@@ -7,15 +7,21 @@ import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.TestNetworks.createFlow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.domain.DomainTable;
+import io.bulkhead.controller.domain.StoredRemoval;
+import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Host;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disconnected switch goes on sending a flow whose route has failed, through the only exit of its domain. */
 class StalePathTest {
@@ -32,6 +38,38 @@ class StalePathTest {
     void otherFlowsGetTheRestOfTheExit(int bandwidthKbps, boolean hasFailover, FlowState expected) {
         assertThat(putFlow(failPathOfDisconnectedSwitch(hasFailover), 2, bandwidthKbps))
                 .isEqualTo(expected);
+    }
+
+    /** Release 0.3.0 stored no label for the paths of a pending removal. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void parentSuppliesTheLabelOfAPendingRemoval(boolean hasRegions) {
+        ChainFixture chain =
+                new ChainFixture(Conditions.FAST, hasRegions ? Map.of("a", "west", "b", "east") : Map.of(), "200 a b");
+        FlowSpec deleted = chain.putFlow(chain.createFlow("a", "b"), 1_000);
+        int label = chain.getRouteLabel(deleted);
+        chain.getWire("a").from().getHost().setIsolated(true);
+        chain.deleteFlow(deleted, 20_000);
+        Group source = chain.cluster.getGroup("a");
+        source.injectFault(Group.Fault.KILL, 1_000 * ChainFixture.MS, true);
+        source.editTable(DomainTable.DOMAIN_TABLE_REMOVALS_VALUE, value -> {
+            StoredRemoval.Builder removal = LogBatch.parseValue(StoredRemoval.parser(), value).toBuilder();
+            removal.getRetiringPathsBuilder(0).clearRouteLabel();
+            return removal.build().toByteString();
+        });
+        chain.runForMs(10_000);
+
+        FlowSpec later =
+                chain.putFlow(chain.createFlow("a", "b").setSource(NetworkBuilder.getEndpointId("a", 1)), 3_000);
+
+        assertThat(chain.isForwarding(later)).isTrue();
+        assertThat(source.copyStore()
+                        .getTable(DomainTable.DOMAIN_TABLE_REMOVALS_VALUE)
+                        .values())
+                .map(value -> LogBatch.parseValue(StoredRemoval.parser(), value)
+                        .getRetiringPaths(0)
+                        .getRouteLabel())
+                .containsExactly(label);
     }
 
     @Test

@@ -112,6 +112,7 @@ final class CommandProcessor {
         for (int index = 0; index < commands.getRemovedFlowsCount(); index++) {
             flows.removeFlow(commands.getRemovedFlows(index));
         }
+        flows.removals.labelPaths(commands.getRemovedPathsList());
         flows.removals.onRoutesFailed(commands.getFailedRoutesList());
         for (Hop hop : commands.getHopsList()) {
             if (hop.getRateKbps() > 0) {

@@ -48,7 +48,7 @@ final class DisplacedRoutes implements RouteTable.Listener {
         long nowNs = context.environment().getTimeNs();
         if (route.isInherited && route.paths.isEmpty()) {
             traffic.addBandwidth(
-                    QueueClasses.toHighestPriority(route.record.getQueueClass()), route.getRateKbps(), nowNs);
+                    QueueClasses.toHighestPriority(route.getRecord().getQueueClass()), route.getRateKbps(), nowNs);
         } else if (route.isInherited) {
             route.paths.forEach(path -> traffic.addBandwidth(path.flow.getPriority(), path.bandwidthKbps, nowNs));
         }

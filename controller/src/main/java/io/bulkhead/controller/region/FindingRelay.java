@@ -107,8 +107,8 @@ final class FindingRelay {
 
     private void addRegionLegs(Map<Long, ImpairedLeg> legsById) {
         for (Route route : context.routes().getRoutes()) {
-            if (route.isInherited && findImpairment(route, route.record) != null) {
-                for (RegionLeg leg : RegionLeg.splitRoute(context.topology(), route.record)) {
+            if (route.isInherited && findImpairment(route, route.getRecord()) != null) {
+                for (RegionLeg leg : RegionLeg.splitRoute(context.topology(), route.getRecord())) {
                     addLeg(leg.id(), findImpairment(route, leg.route()), legsById);
                 }
             }

@@ -362,7 +362,7 @@ final class InheritedFlows implements RouteTable.Listener {
         if (route == null || !route.isInUse() || route.getSourceDomain() != flow.source.getDomain()) {
             return null;
         }
-        return record.setRoute(route.record).build();
+        return record.setRoute(route.getRecord()).build();
     }
 
     /** The parent has no use for the state of a delegated flow that is about to get paths or a refusal. */

@@ -102,6 +102,19 @@ final class InheritedRoutes implements RouteTable.Listener {
         }
     }
 
+    @Override
+    public void onLegRenamed(Route route) {
+        Entry entry = route.isInherited ? entries.get(route.label) : null;
+        if (entry != null) {
+            List<RegionLeg> routeLegs = RegionLeg.splitRoute(context.topology(), route.getRecord());
+            entries.put(route.label, new Entry(route, routeLegs, entry.isAdopted()));
+            namedLegIds.removeAll(route.label);
+            legs.acquireLegs(routeLegs);
+            legs.releaseLegs(entry.legs());
+            logRoute(route);
+        }
+    }
+
     void failRoute(int label, long nowNs) {
         Route route = findRoute(label);
         if (route != null) {
@@ -198,7 +211,7 @@ final class InheritedRoutes implements RouteTable.Listener {
                         LogBatch.INHERITED_ROUTE_TABLE,
                         route.label,
                         InheritedRouteRecord.newBuilder()
-                                .setRoute(route.record)
+                                .setRoute(route.getRecord())
                                 .setFlowRateKbps(route.getFlowLimits().rateKbps())
                                 .setFlowBurstKbit(route.getFlowLimits().burstKbit())
                                 .setRateKbps(route.getRateKbps())
@@ -310,13 +323,14 @@ final class InheritedRoutes implements RouteTable.Listener {
             removeRoute(entry, nowNs);
             return true;
         }
-        RouteRecord.Builder record =
-                RouteRecord.newBuilder().setLabel(route.label).setQueueClass(route.record.getQueueClass());
+        RouteRecord.Builder record = RouteRecord.newBuilder()
+                .setLabel(route.label)
+                .setQueueClass(route.getRecord().getQueueClass());
         keptLegs.forEach(leg -> record.mergeFrom(leg.route()));
         if (keptLegs.stream().anyMatch(this::endsAtEndpoint)) {
-            record.setEndpoint(route.record.getEndpoint());
-            if (route.record.hasStream()) {
-                record.setStream(route.record.getStream());
+            record.setEndpoint(route.getRecord().getEndpoint());
+            if (route.getRecord().hasStream()) {
+                record.setStream(route.getRecord().getStream());
             }
         }
         logRoute(replaceRoute(entry, record.build(), keptLegs, nowNs));
@@ -389,7 +403,7 @@ final class InheritedRoutes implements RouteTable.Listener {
                         .setRouteLabel(route.label)
                         .setEntryPort(getEntryPort(leg))
                         .setLegId(leg.id())
-                        .setQueueClass(route.record.getQueueClass())
+                        .setQueueClass(route.getRecord().getQueueClass())
                         .setIsOverbooked(route.isOverbooked())
                         .setFlowRateKbps(route.getFlowLimits().rateKbps())
                         .setFlowBurstKbit(route.getFlowLimits().burstKbit())

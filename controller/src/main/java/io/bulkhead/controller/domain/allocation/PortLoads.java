@@ -37,7 +37,9 @@ public final class PortLoads {
 
         long reservedKbps;
         int stalePathCount;
-        boolean hasUnknownLabel;
+
+        /** An earlier release stored no label for them, so its reuse could not be noticed. */
+        int unlabeledPathCount;
 
         /** The least bandwidth that has been denied since the last {@link #takeResolvedShortage}, or 0. */
         long deniedKbps;
@@ -139,8 +141,7 @@ public final class PortLoads {
         if (leg.hasExitPort()) {
             Load load = getLoad(leg.getExitPort());
             load.stalePathCount++;
-            // An earlier release stored no label, so its reuse could not be noticed.
-            load.hasUnknownLabel |= routeLabel == DataPlane.NO_LABEL;
+            load.unlabeledPathCount += routeLabel == DataPlane.NO_LABEL ? 1 : 0;
             staleLabels.add(routeLabel);
             reviewPort(leg.getExitPort(), load);
         }
@@ -150,6 +151,7 @@ public final class PortLoads {
         if (leg.hasExitPort()) {
             Load load = getLoad(leg.getExitPort());
             load.stalePathCount--;
+            load.unlabeledPathCount -= routeLabel == DataPlane.NO_LABEL ? 1 : 0;
             staleLabels.remove(routeLabel);
             reviewPort(leg.getExitPort(), load);
         }
@@ -180,8 +182,7 @@ public final class PortLoads {
     }
 
     private void reviewPort(int port, Load load) {
-        load.hasUnknownLabel &= load.stalePathCount > 0;
         load.creditedKbps = Longs.constrainToRange(load.reservedKbps - load.capacityKbps, 0, load.creditedKbps);
-        network.setPortClosed(port, load.hasUnknownLabel || !load.canAdmit(-load.creditedKbps));
+        network.setPortClosed(port, load.unlabeledPathCount > 0 || !load.canAdmit(-load.creditedKbps));
     }
 }

@@ -1,5 +1,8 @@
 package io.bulkhead.controller.domain.ingress;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
 import io.bulkhead.controller.domain.RetiringPath;
 import io.bulkhead.controller.domain.StoredPath;
 import io.bulkhead.controller.domain.allocation.PortLoads;
@@ -27,6 +30,10 @@ import java.util.Set;
  * is <em>retiring</em> until the ingress switch confirms that, and <em>stale</em> if the switch falls silent first.
  */
 public final class PathResources {
+    private static final class MutableLabel {
+        int value;
+    }
+
     private final Interior interior;
     private final SwitchGenerations generations;
     private final UpdatePipeline pipeline;
@@ -36,6 +43,9 @@ public final class PathResources {
     private final ExitCounters exitCounters;
     private final List<FlowPath> livePaths = new ArrayList<>();
     private final Set<FlowPath> withdrawnPaths = new ObjectLinkedOpenHashSet<>();
+
+    /** Of the stale paths that release 0.3.0 stored, by leg ID. */
+    private final Multimap<Long, MutableLabel> unknownLabelsByLeg = LinkedHashMultimap.create();
 
     public PathResources(DomainContext context) {
         interior = context.interior;
@@ -230,16 +240,33 @@ public final class PathResources {
     }
 
     private void awaitSilentSwitch(RetiringPath retiring, InstalledLeg installed, List<RetiringPath> retiringPaths) {
-        int label = generations.isAhead(installed.leg.getStartSwitch())
+        MutableLabel label = new MutableLabel();
+        label.value = generations.isAhead(installed.leg.getStartSwitch())
                 ? PortLoads.DISCARDED_LABEL
                 : retiring.getRouteLabel();
-        interior.addStalePath(installed.leg, retiring.getBandwidthKbps(), label);
+        if (label.value == DataPlane.NO_LABEL && installed.leg.hasExitPort()) {
+            unknownLabelsByLeg.put(retiring.getLegId(), label);
+        }
+        interior.addStalePath(installed.leg, retiring.getBandwidthKbps(), label.value);
         interior.network.runWhenSettled(installed.leg.getStartSwitch(), retiring.getNeedsNoInteriorLink(), () -> {
-            interior.removeStalePath(installed.leg, retiring.getBandwidthKbps(), label);
+            unknownLabelsByLeg.remove(retiring.getLegId(), label);
+            interior.removeStalePath(installed.leg, retiring.getBandwidthKbps(), label.value);
 
             retiringPaths.remove(retiring);
             legs.release(installed);
         });
+    }
+
+    /** Gives one stale path on a leg the label that its record lacked. */
+    void labelStalePath(long legId, int routeLabel) {
+        MutableLabel label = Iterables.getFirst(unknownLabelsByLeg.get(legId), null);
+        Leg leg = legs.findLeg(legId);
+        if (label != null && leg != null) {
+            unknownLabelsByLeg.remove(legId, label);
+            label.value = routeLabel;
+            interior.portLoads.addStalePath(leg, routeLabel);
+            interior.portLoads.removeStalePath(leg, DataPlane.NO_LABEL);
+        }
     }
 
     /** Returns whether any of the paths would still deliver if its switch had lost all its interior links. */

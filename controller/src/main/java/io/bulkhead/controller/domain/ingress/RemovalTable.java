@@ -2,6 +2,8 @@ package io.bulkhead.controller.domain.ingress;
 
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REMOVALS;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
 import io.bulkhead.controller.domain.RetiringPath;
 import io.bulkhead.controller.domain.RetiringPathOrBuilder;
 import io.bulkhead.controller.domain.StoredRemoval;
@@ -10,7 +12,9 @@ import io.bulkhead.controller.domain.state.NetworkState;
 import io.bulkhead.controller.domain.state.ReportBuffer;
 import io.bulkhead.controller.domain.state.StoreTables;
 import io.bulkhead.controller.domain.state.UpdatePipeline;
+import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.RemovedPath;
 import io.bulkhead.replication.StoreContents;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -145,6 +149,38 @@ public final class RemovalTable {
                 logRemoval(changed.build());
                 pipeline.markAwaited();
             }
+        }
+    }
+
+    /** Adds the labels that the records of release 0.3.0 lack. Their exit ports are closed until then. */
+    public void labelPaths(List<RemovedPath> removedPaths) {
+        Multimaps.index(removedPaths, RemovedPath::getFlowKey).asMap().forEach((flowKey, paths) -> {
+            StoredRemoval removal = pendingRemovals.get((long) flowKey);
+            if (removal != null) {
+                labelPaths(removal, new ArrayList<>(paths));
+            }
+        });
+    }
+
+    /** Each of {@code unmatched} stands for one path, since another on the same leg may have had a route that the parent has forgotten. */
+    private void labelPaths(StoredRemoval removal, List<RemovedPath> unmatched) {
+        for (RetiringPath path : removal.getRetiringPathsList()) {
+            unmatched.remove(RemovedPath.newBuilder()
+                    .setFlowKey(removal.getFlowKey())
+                    .setFirstLegId(path.getLegId())
+                    .setRouteLabel(path.getRouteLabel())
+                    .build());
+        }
+        StoredRemoval.Builder labeled = removal.toBuilder();
+        for (RetiringPath.Builder path : labeled.getRetiringPathsBuilderList()) {
+            int index = Iterables.indexOf(unmatched, removed -> removed.getFirstLegId() == path.getLegId());
+            if (path.getRouteLabel() == DataPlane.NO_LABEL && index >= 0) {
+                path.setRouteLabel(unmatched.remove(index).getRouteLabel());
+                resources.labelStalePath(path.getLegId(), path.getRouteLabel());
+            }
+        }
+        if (!labeled.build().equals(removal)) {
+            logRemoval(labeled.build());
         }
     }
 

@@ -2,6 +2,7 @@ package io.bulkhead.controller.domain.recovery;
 
 import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.state.Interior;
+import io.bulkhead.controller.domain.state.NetworkState;
 import io.bulkhead.controller.domain.state.SwitchGenerations;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
@@ -22,6 +23,10 @@ public final class UnreadSwitches {
     private final IntSet listedSwitches = new IntOpenHashSet();
 
     private int countAtHello;
+
+    /** The latest Hello had a survey, and a listed switch without a fence. */
+    private boolean awaitsFence;
+
     private boolean isHelloAwaited;
 
     public UnreadSwitches(DomainContext context) {
@@ -46,9 +51,19 @@ public final class UnreadSwitches {
         interior.inventory.getEndpointsList().stream()
                 .filter(endpoint -> listedSwitches.contains(endpoint.getSwitchNumber()))
                 .forEach(endpoint -> hello.addUnreadEndpoints(endpoint.getNumber()));
+        hello.setAreUnreadSwitchesFenced(hello.hasSurvey() && areListedSwitchesFenced());
+        awaitsFence = hello.hasSurvey() && !hello.getAreUnreadSwitchesFenced();
         if (hello.getUnreadPortsCount() + hello.getUnreadEndpointsCount() == 0) {
             reserveCapacity(0);
         }
+    }
+
+    /** The legs of a fenced switch are never adopted, so its return brings no path across the fence. */
+    private boolean areListedSwitchesFenced() {
+        NetworkState network = interior.network;
+        return listedSwitches
+                .intStream()
+                .allMatch(number -> !network.isSwitchReady(number) && network.isSwitchSettled(number, false));
     }
 
     private boolean isReadyAndAdopted(int switchNumber) {
@@ -79,11 +94,12 @@ public final class UnreadSwitches {
         }
     }
 
-    /** Returns, once, whether a switch has been read for which the parent awaits a new Hello. */
+    /** Returns, once, whether a switch has been read or fenced for which the parent awaits a new Hello. */
     public boolean takeNewRead() {
         boolean isRead = isHelloAwaited
                 && (generations.countUnreadSwitches() < countAtHello
-                        || listedSwitches.intStream().anyMatch(this::isReadyAndAdopted));
+                        || listedSwitches.intStream().anyMatch(this::isReadyAndAdopted)
+                        || (awaitsFence && areListedSwitchesFenced()));
         isHelloAwaited &= !isRead;
         return isRead;
     }

@@ -319,7 +319,9 @@ public final class OverviewBuilder {
      */
     private boolean isUnreachable(Child child) {
         boolean isNewInRegion = topology.getInventory().hasOutsideDomain() && !child.hasHadSession();
-        return child.getSession() == null && (isNewInRegion || !child.isFailingOver(environment.getTimeNs()));
+        long nowNs = environment.getTimeNs();
+        return child.getSession() == null
+                && (isNewInRegion || !(child.isFailingOver(nowNs) || child.isHelloAwaited(nowNs)));
     }
 
     private List<String> listUnreportedLinks(Child child) {

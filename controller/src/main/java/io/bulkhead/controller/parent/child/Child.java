@@ -61,6 +61,7 @@ public final class Child {
     private boolean hasHadSession;
     private boolean hasRejectedLog;
     private long sessionLostNs;
+    private long helloDeadlineNs = Long.MIN_VALUE;
     private long lastFlowStatusNs;
     private long shortageNs = Long.MIN_VALUE;
     private long maxHeapBytes;
@@ -115,6 +116,19 @@ public final class Child {
                 && (nowNs - sessionLostNs < failoverGraceNs || clock.getElapsedNs(sessionLostNs) < failoverGraceNs);
     }
 
+    /** Returns whether this group has asked the child for another Hello, and that is not overdue. */
+    public boolean isHelloAwaited(long nowNs) {
+        return session == null && nowNs < helloDeadlineNs;
+    }
+
+    public void setHelloDeadlineNs(long helloDeadlineNs) {
+        this.helloDeadlineNs = helloDeadlineNs;
+    }
+
+    public void clearHelloDeadline() {
+        helloDeadlineNs = Long.MIN_VALUE;
+    }
+
     public @Nullable Session getSession() {
         return session;
     }
@@ -123,6 +137,9 @@ public final class Child {
         this.session = session;
         hasHadSession |= session != null;
         hasRejectedLog &= session == null;
+        if (session != null) {
+            clearHelloDeadline();
+        }
     }
 
     /** Until this is true, the child may have rules that this leader's log has lost. */

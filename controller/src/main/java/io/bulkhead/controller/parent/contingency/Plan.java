@@ -299,7 +299,7 @@ final class Plan {
                 Route route = commits.acquireRoute(
                         agreed.getRoute(), QueueClasses.fromPriority(entry.flow.getPriority()), nowNs);
                 routes.add(route);
-                path.setRoute(route.record);
+                path.setRoute(route.getRecord());
             }
             paths.add(path.build());
         }

@@ -132,7 +132,8 @@ final class BlackholeDetector implements RouteChecks.Listener {
         TransitDelivery survey = surveysByDomain.get(route.domains[index]);
         if (survey != null && startNs >= survey.evidenceStartNs) {
             survey.losses.remove(route);
-            survey.hasNewFindings |= survey.deliveries.put(route, route.record.getLegIds(index - 1)) == null;
+            survey.hasNewFindings |=
+                    survey.deliveries.put(route, route.getRecord().getLegIds(index - 1)) == null;
         }
     }
 

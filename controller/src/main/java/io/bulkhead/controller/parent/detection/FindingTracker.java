@@ -174,8 +174,8 @@ public final class FindingTracker {
         }
         for (Route route : context.routes().copyRoutesInDomains(concernedDomains)) {
             ChildFindings last = findingsByDomain[route.domains[route.domains.length - 1]];
-            if ((last != null && last.concernsEndpoint(route.record.getEndpoint()))
-                    || combineLegs(route.getSourceDomain(), 0, route.record) != null) {
+            if ((last != null && last.concernsEndpoint(route.getRecord().getEndpoint()))
+                    || combineLegs(route.getSourceDomain(), 0, route.getRecord()) != null) {
                 route.paths.forEach(path -> affectedFlows.add(path.direction));
             }
         }

@@ -222,11 +222,11 @@ public final class LatencyAuditor {
             if (child.number == sample.route.getSourceDomain()) {
                 samplesByMarker.remove(nonce);
                 addMarker(sample, sample.destination)
-                        .setEndpoint(sample.route.record.getEndpoint())
+                        .setEndpoint(sample.route.getRecord().getEndpoint())
                         .addAllSentBefore(Iterables.limit(sentBefore, MAX_REPLICA_COUNT));
                 if (!sentBefore.isEmpty()) {
                     sample.uncorrectedMarkerNonce = addMarker(sample, sample.destination)
-                            .setEndpoint(sample.route.record.getEndpoint())
+                            .setEndpoint(sample.route.getRecord().getEndpoint())
                             .getNonce();
                 }
             }

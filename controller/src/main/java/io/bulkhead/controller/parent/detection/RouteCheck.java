@@ -104,8 +104,9 @@ final class RouteCheck {
 
     /** Returns how long a packet may take if queues hold a backlog. */
     private long getMaxDelayNs() {
-        long queueDelayMs =
-                route.isOverbooked() ? QueueModel.MAX_DELAY_MS : QueueModel.getMaxDelayMs(route.record.getQueueClass());
+        long queueDelayMs = route.isOverbooked()
+                ? QueueModel.MAX_DELAY_MS
+                : QueueModel.getMaxDelayMs(route.getRecord().getQueueClass());
         return route.getLatencyNs() + queueDelayMs * Timing.MS;
     }
 

@@ -136,8 +136,8 @@ public final class Selection {
         LongSortedSet legIds = new LongAVLTreeSet();
         legsByDomain.values().forEach(legIds::addAll);
         for (Route route : isEmpty() ? List.<Route>of() : routes.getRoutes()) {
-            if (route.isInherited && isCrossedBy(route.record, route.getSourceDomain())) {
-                for (RegionLeg leg : RegionLeg.splitRoute(topology, route.record)) {
+            if (route.isInherited && isCrossedBy(route.getRecord(), route.getSourceDomain())) {
+                for (RegionLeg leg : RegionLeg.splitRoute(topology, route.getRecord())) {
                     if (isCrossedBy(leg.route(), route.getSourceDomain())) {
                         legIds.add(leg.id());
                     }
@@ -179,7 +179,7 @@ public final class Selection {
             int domain = route.domains[index + 1];
             if (links.get(route.getPort(index))
                     || (domains.get(domain) && !path.flow.hasEndpointIn(domain))
-                    || hasLeg(domain, route.record.getLegIds(index))) {
+                    || hasLeg(domain, route.getRecord().getLegIds(index))) {
                 return true;
             }
         }
@@ -217,8 +217,8 @@ public final class Selection {
                 if (selectsAll || legsByDomain.containsKey(domain)) {
                     for (Route route : routes.copyRoutesOnLink(directedLink)) {
                         if (selectsAll
-                                || endpoints.contains(route.record.getEndpoint())
-                                || hasLeg(domain, route.record.getLegIds(route.findLinkIndex(directedLink)))) {
+                                || endpoints.contains(route.getRecord().getEndpoint())
+                                || hasLeg(domain, route.getRecord().getLegIds(route.findLinkIndex(directedLink)))) {
                             route.paths.forEach(path -> found.add(path.flow));
                         }
                     }

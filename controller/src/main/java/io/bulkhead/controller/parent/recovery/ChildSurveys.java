@@ -218,6 +218,21 @@ public final class ChildSurveys {
         return getHello(child.number).getUnreadEndpointsCount() == 0;
     }
 
+    /** Returns whether the unread switches of {@code domain} can send only by their own ports. */
+    private boolean areUnreadSwitchesFenced(int domain) {
+        return getHello(domain).getAreUnreadSwitchesFenced();
+    }
+
+    /** Returns whether an unread switch of its source may send on {@code route}. */
+    public boolean isReachableFromUnreadSwitch(Route route) {
+        return isReachableFromUnreadSwitch(route.getSourceDomain(), route.links.length == 0 ? -1 : route.links[0]);
+    }
+
+    /** {@code link} leaves {@code domain}, or is -1 for a region's prefix. */
+    boolean isReachableFromUnreadSwitch(int domain, int link) {
+        return !areUnreadSwitchesFenced(domain) || (link >= 0 && isExitUnread(link));
+    }
+
     public int countUnread(Child child) {
         return getHello(child.number).getUnreadPortsCount()
                 + getHello(child.number).getUnreadEndpointsCount();
@@ -260,7 +275,7 @@ public final class ChildSurveys {
      * Returns the hops, among {@code keys} or after one of them, that lead to an unread port or follow a child that may have paths
      * or hops which it has not listed.
      */
-    public Set<RetainedHops.Key> findUndecidedHops(Set<RetainedHops.Key> keys, BitSet uncertainSources) {
+    public Set<RetainedHops.Key> findUndecidedHops(Set<RetainedHops.Key> keys, UncertainSources uncertainSources) {
         Set<RetainedHops.Key> undecided = new HashSet<>();
         for (RetainedHops.Key key : keys) {
             SurveyedHop surveyed = getHops(key.domain()).get(key.routeLabel(), key.entryPort());
@@ -269,11 +284,12 @@ public final class ChildSurveys {
             }
             int exit = topology.findExit(key.domain(), key.entryPort());
             int upstream = exit < 0 ? key.domain() : topology.getToDomain(exit);
+            int link = exit < 0 ? -1 : exit ^ 1;
             Trace trace = followHop(new Trace(key.routeLabel()), key.domain(), surveyed);
             if (trace.unreadChild != null
                     || trace.hops.stream().anyMatch(this::isEntryUnread)
-                    || uncertainSources.get(upstream)
-                    || getHello(upstream).getUnreadPortsCount() > 0) {
+                    || uncertainSources.mayUseLink(upstream, link)
+                    || (getHello(upstream).getUnreadPortsCount() > 0 && isReachableFromUnreadSwitch(upstream, link))) {
                 undecided.addAll(trace.hops);
             }
         }
@@ -294,6 +310,10 @@ public final class ChildSurveys {
         topology.getInventory().getEndpointsList().stream()
                 .filter(this::isEndpointUnread)
                 .forEach(endpoint -> hello.addUnreadEndpoints(endpoint.getNumber()));
+        // A fenced switch's own port to another child leads on to ports that are read.
+        hello.setAreUnreadSwitchesFenced(context.children().getAll().stream()
+                        .allMatch(child -> isFullyRead(child) || areUnreadSwitchesFenced(child.number))
+                && ports.stream().allMatch(topology::isOuterLink));
         // NO_PORT stands for the prefixes, which are traced from the paths at an endpoint.
         if (!ports.isEmpty() || hello.getUnreadEndpointsCount() > 0) {
             hello.addUnreadPorts(Route.NO_PORT).addAllUnreadPorts(Sets.filter(ports, topology::isOuterLink));

@@ -1,35 +1,30 @@
 package io.bulkhead.controller.parent.recovery;
 
-import io.bulkhead.controller.parent.state.Path;
-import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.model.QueueModel;
 import io.bulkhead.protocol.Hop;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The confirmed paths that have left one frozen route under this leader. Its hops must lose their share, or a flow that has moved
+ * The confirmed paths that have left one frozen route. Its hops must lose their share, or a flow that has moved
  * to another route over the same links would be reserved, and admitted, twice. The remainder covers the lost paths.
  */
 final class HopReduction {
-    /** It may have been removed with its last known path. */
-    final Route route;
-
-    /** As they were before this leader lowered them. A later survey may show either rate. */
-    private final Map<RetainedHops.Key, Hop> originalHops = new HashMap<>();
+    /** As they were before these paths left. A later survey may show either rate. */
+    private final Map<RetainedHops.Key, Hop> originalHops;
 
     private long rateKbps;
     private long burstKbit;
     private long duplicatedKbps;
 
-    HopReduction(Route route) {
-        this.route = route;
+    HopReduction(Map<RetainedHops.Key, Hop> originalHops) {
+        this.originalHops = new HashMap<>(originalHops);
     }
 
-    void addPath(Path path) {
-        rateKbps += path.bandwidthKbps;
-        burstKbit += QueueModel.getFlowLimit(path.bandwidthKbps).burstKbit();
-        duplicatedKbps += path.isDuplicated ? path.bandwidthKbps : 0;
+    void addPath(int bandwidthKbps, boolean isDuplicated) {
+        rateKbps += bandwidthKbps;
+        burstKbit += QueueModel.getFlowLimit(bandwidthKbps).burstKbit();
+        duplicatedKbps += isDuplicated ? bandwidthKbps : 0;
     }
 
     /** Makes later paths count from {@code hop}, which was lowered for another reason. */

@@ -9,6 +9,7 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.model.MeterLimit;
 import io.bulkhead.protocol.Hop;
+import io.bulkhead.replication.StoreContents;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,16 +34,26 @@ public final class RetainedHops implements RouteTable.Listener {
     /** {@code excessKbps} is the part of the hop's rate that the known paths do not reserve. */
     private record Retention(Hop hop, long excessKbps) {}
 
+    /** The paths that have left {@code route} under this leader. It may have been removed with its last known path. */
+    private record Reduction(Route route, HopReduction hops) {}
+
     private final ParentContext context;
+    private final SealedRoutes sealedRoutes;
     private final Map<Key, Retention> retentions = new LinkedHashMap<>();
-    private final Map<Integer, HopReduction> reductionsByLabel = new HashMap<>();
+    private final Map<Integer, Reduction> reductionsByLabel = new HashMap<>();
 
     /** The hops of each route of which one was lowered since {@link #sendReducedHops}. */
     private final Set<List<Key>> unsentRoutes = new LinkedHashSet<>();
 
     public RetainedHops(ParentContext context) {
         this.context = context;
+        sealedRoutes = new SealedRoutes(context);
         context.routes().addListener(this);
+    }
+
+    /** Requires the flows and the draining paths to be restored. */
+    public void restoreReductions(StoreContents store) {
+        sealedRoutes.restoreSeals(store);
     }
 
     public Set<Key> getKeys() {
@@ -63,12 +74,17 @@ public final class RetainedHops implements RouteTable.Listener {
         Route route = findRoute(key, actual);
         long knownKbps = route == null ? 0 : route.getRateKbps();
         Hop hop = actual;
-        HopReduction reduction = reductionsByLabel.get(key.routeLabel());
+        Reduction reduction = reductionsByLabel.get(key.routeLabel());
         if (reduction != null && hasHop(reduction.route, key, actual)) {
-            hop = reduction.reduceHop(key, actual, knownKbps);
+            hop = reduction.hops.reduceHop(key, actual, knownKbps);
             if (hop.getRateKbps() < actual.getRateKbps()) {
                 unsentRoutes.add(listKeys(reduction.route));
             }
+        }
+        Hop bounded = sealedRoutes.reduceHop(key, hop, knownKbps);
+        if (bounded.getRateKbps() < hop.getRateKbps()) {
+            hop = bounded;
+            unsentRoutes.add(sealedRoutes.listKeys(key.routeLabel()));
         }
         Retention retention = new Retention(hop, Math.max(0, hop.getRateKbps() - knownKbps));
         retentions.put(key, retention);
@@ -90,23 +106,35 @@ public final class RetainedHops implements RouteTable.Listener {
         return released;
     }
 
+    @Override
+    public void onFrozenPathCredited(Route route, Path path) {
+        sealedRoutes.addLeavingPath(path, route, collectRetainedHops(route));
+    }
+
+    /** Keeps the share of a logged path in its hops, because a later entry may use it. */
+    public void keepPathRate(Path path) {
+        sealedRoutes.removeLeavingPath(path);
+    }
+
     /** The capacity of a path that no survey has confirmed may be that of a lost path, and stays. */
     @Override
     public void onFrozenPathReleased(Route route, Path path) {
         if (path.isInFrozenRate()) {
-            HopReduction reduction = reductionsByLabel.get(route.label);
-            if (reduction == null || !reduction.route.hasSameLegs(route.record)) {
-                reduction = new HopReduction(route);
+            Reduction reduction = reductionsByLabel.get(route.label);
+            if (reduction == null || !reduction.route.hasSameLegs(route.getRecord())) {
+                reduction = new Reduction(route, new HopReduction(Map.of()));
                 reductionsByLabel.put(route.label, reduction);
             }
-            reduction.addPath(path);
+            reduction.hops.addPath(path.bandwidthKbps, path.isDuplicated);
         }
-        listRetainedKeys(route).forEach(key -> retainHop(key, releaseHop(key)));
+        Map<Key, Hop> hops = collectRetainedHops(route);
+        sealedRoutes.onPathReleased(path, route, hops);
+        hops.keySet().forEach(key -> retainHop(key, releaseHop(key)));
     }
 
     /**
-     * Lowers one route's hops to what its known paths and its lost ones need. That also frees a path whose {@link HopReduction} an
-     * earlier leader did not complete.
+     * Lowers one route's hops to what its known paths and its lost ones need. That also frees a path that left unlogged
+     * under an earlier leader.
      *
      * @param keys in the order of the route
      * @param lostLimits the sum of the meters of all lost paths, for each hop at which they are all listed
@@ -125,9 +153,9 @@ public final class RetainedHops implements RouteTable.Listener {
                     .setFlowRateKbps(limit.rateKbps())
                     .setFlowBurstKbit(limit.burstKbit())
                     .build();
-            HopReduction reduction = reductionsByLabel.get(key.routeLabel());
+            Reduction reduction = reductionsByLabel.get(key.routeLabel());
             if (reduction != null) {
-                reduction.rebaseHop(key, hop);
+                reduction.hops.rebaseHop(key, hop);
             }
             retainHop(key, hop);
             unsentRoutes.add(keys);
@@ -148,18 +176,27 @@ public final class RetainedHops implements RouteTable.Listener {
 
     public void clearReductions() {
         reductionsByLabel.clear();
+        sealedRoutes.removeSealsWithoutRoutes();
     }
 
     @Override
     public void onRouteThawed(Route route) {
         reductionsByLabel.remove(route.label);
+        sealedRoutes.onRouteThawed(route);
+    }
+
+    @Override
+    public void onRouteRemoved(Route route) {
+        if (!route.isFrozen()) {
+            sealedRoutes.removeSeal(route.label);
+        }
     }
 
     /** The lost paths on it have failed too. */
     @Override
     public void onRouteFailed(Route route) {
         if (!retentions.isEmpty()) {
-            listRetainedKeys(route).forEach(this::releaseHop);
+            collectRetainedHops(route).keySet().forEach(this::releaseHop);
         }
     }
 
@@ -169,13 +206,15 @@ public final class RetainedHops implements RouteTable.Listener {
                 .toList();
     }
 
-    private List<Key> listRetainedKeys(Route route) {
-        return listKeys(route).stream()
-                .filter(key -> {
-                    Retention retention = retentions.get(key);
-                    return retention != null && hasHop(route, key, retention.hop());
-                })
-                .toList();
+    private Map<Key, Hop> collectRetainedHops(Route route) {
+        Map<Key, Hop> hops = new LinkedHashMap<>();
+        for (Key key : listKeys(route)) {
+            Retention retention = retentions.get(key);
+            if (retention != null && hasHop(route, key, retention.hop())) {
+                hops.put(key, retention.hop());
+            }
+        }
+        return hops;
     }
 
     /** Returns the known route that has this hop. */
@@ -189,7 +228,7 @@ public final class RetainedHops implements RouteTable.Listener {
         int exit = context.topology().findExit(key.domain(), key.entryPort());
         if (exit < 0) {
             return route.getSourceDomain() == key.domain()
-                    && (route.isInherited || route.record.getPrefixId() == hop.getLegId());
+                    && (route.isInherited || route.getRecord().getPrefixId() == hop.getLegId());
         }
         int index = route.findLinkIndex(exit ^ 1);
         return index >= 0 && (route.isInherited || route.getLegId(index) == hop.getLegId());

@@ -9,9 +9,10 @@
  * <p>A recovery is logged, so a failover continues it. The group asks each child for its hops and paths, traces each
  * path from exit port to exit port, recognizes its flows by their matches, and lists the others as orphans. A route
  * from before the recovery is frozen, with its capacity reserved, until it fails, or until its source has read every
- * switch and has no orphan on it. Each leader starts its labels at a pseudorandom value, since 20 bits hold no
+ * switch that can reach it and has no orphan on it. Each leader starts its labels at a pseudorandom value, since 20 bits hold no
  * incarnation number. A new route can still take a label that only unread switches have; its flows move when both show.
  * A frozen route's hops lose only the bandwidth of a confirmed path that has left, so no flow is reserved twice.
+ * That is logged for the next leader, and no path joins such a route again.
  *
  * <p>A restored flow is withheld only on its source's durable record of a later delete. Its absence from a survey proves nothing.
  *

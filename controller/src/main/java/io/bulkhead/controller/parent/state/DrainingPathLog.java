@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.state;
 
-import com.google.common.hash.Hashing;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.PathRecord;
@@ -30,11 +29,11 @@ public final class DrainingPathLog {
         if (direction.inherited != null) {
             record.setInheritance(direction.inherited.toRecord(direction.destination));
         }
-        batch.put(LogBatch.DRAINING_PATH_TABLE, computeKey(path), record.build());
+        batch.put(LogBatch.DRAINING_PATH_TABLE, path.computeLogKey(), record.build());
     }
 
     void removePath(Path path) {
-        batch.delete(LogBatch.DRAINING_PATH_TABLE, computeKey(path));
+        batch.delete(LogBatch.DRAINING_PATH_TABLE, path.computeLogKey());
     }
 
     /** Requires the flows to be restored. */
@@ -54,15 +53,5 @@ public final class DrainingPathLog {
                 batch.delete(LogBatch.DRAINING_PATH_TABLE, key);
             }
         });
-    }
-
-    /** Both directions of a flow have the same versions. */
-    private static long computeKey(Path path) {
-        return Hashing.farmHashFingerprint64()
-                .newHasher()
-                .putLong(path.direction.key)
-                .putLong(path.version)
-                .hash()
-                .asLong();
     }
 }

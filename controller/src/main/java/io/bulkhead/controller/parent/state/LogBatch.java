@@ -43,6 +43,12 @@ public final class LogBatch {
 
     /** For each long path that is draining, a FlowRecord with only that path. */
     public static final int DRAINING_PATH_TABLE = 42;
+
+    /** SealedRouteRecords, by label. */
+    public static final int SEALED_ROUTE_TABLE = 45;
+
+    /** LeavingPathRecords, by {@link Path#computeLogKey}. */
+    public static final int LEAVING_PATH_TABLE = 46;
     /** RouteFindings, by label. */
     public static final int ROUTE_FINDING_TABLE = 50;
 

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.state;
 
 import com.google.common.base.Preconditions;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.UnsignedInts;
 import io.bulkhead.allocation.RegionLeg;
@@ -200,6 +201,16 @@ public final class Path {
         return first.getFirstLegId() + firstRoute.getPrefixId() == second.getFirstLegId() + secondRoute.getPrefixId()
                 && firstRoute.getLinksList().equals(secondRoute.getLinksList())
                 && firstRoute.getLegIdsList().equals(secondRoute.getLegIdsList());
+    }
+
+    /** Both directions of a flow have the same versions. */
+    public long computeLogKey() {
+        return Hashing.farmHashFingerprint64()
+                .newHasher()
+                .putLong(direction.key)
+                .putLong(version)
+                .hash()
+                .asLong();
     }
 
     /** Returns the ID under which a region's parent knows a path that the region has placed. */

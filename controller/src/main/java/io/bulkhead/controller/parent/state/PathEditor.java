@@ -313,6 +313,15 @@ public final class PathEditor {
         routes.getRiskLoads().addPath(path, 1);
     }
 
+    /** Changes the ID of the leg of hop {@code index}, in the route and in the records of its paths. */
+    public void renameLeg(Route route, int index, long legId) {
+        routes.renameLeg(route, index, legId);
+        for (Path path : route.paths) {
+            path.setRecord(path.getRecord().toBuilder().setRoute(route.record).build());
+            PinnedPaths.recordPlacement(path.direction);
+        }
+    }
+
     public void setValidity(Path path, Validity validity) {
         path.setValidity(validity);
     }

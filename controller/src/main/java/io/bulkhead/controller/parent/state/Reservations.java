@@ -45,8 +45,13 @@ final class Reservations {
     void reservePath(Path path) {
         routes.getRiskLoads().addPath(path, 1);
         if (path.getState() == PathState.PREPARING) {
-            // It was credited with their reservations, whatever their source's survey has listed.
-            path.direction.livePaths.forEach(Path::markInFrozenRate);
+            for (Path held : path.direction.heldPaths) {
+                // It was credited with their reservations, whatever their source's survey has listed.
+                held.markInFrozenRate();
+                if (held.isInFrozenRate && held.route != null && held.route.isFrozen) {
+                    routes.onFrozenPathCredited(held.route, held);
+                }
+            }
         }
         Route route = path.route;
         if (route != null) {

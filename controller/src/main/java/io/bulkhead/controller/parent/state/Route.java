@@ -70,8 +70,10 @@ public final class Route {
         }
     }
 
-    final Key key;
-    public final RouteRecord record;
+    /** Only {@link RouteTable#renameLeg} changes this and {@link #record}. */
+    Key key;
+
+    RouteRecord record;
     public final int label;
 
     /** Directed boundary links. Hop {@code i} is the leg after link {@code i}. */
@@ -183,6 +185,10 @@ public final class Route {
     @Override
     public int hashCode() {
         return label;
+    }
+
+    public RouteRecord getRecord() {
+        return record;
     }
 
     public boolean isInUse() {

@@ -38,10 +38,15 @@ public final class RouteTable {
         /** The route still has its paths. */
         default void onRouteFailed(Route route) {}
 
+        /** An update has been credited with a path that the frozen route's hops include. */
+        default void onFrozenPathCredited(Route route, Path path) {}
+
         /** The route may have been removed with it. */
         default void onFrozenPathReleased(Route route, Path path) {}
 
         default void onRouteThawed(Route route) {}
+
+        default void onLegRenamed(Route route) {}
     }
 
     private static final int PREFETCHED_ROUTE_COUNT = 32;
@@ -229,6 +234,20 @@ public final class RouteTable {
         routesByKey.putIfAbsent(route.key, route);
         route.paths.forEach(path -> path.isInFrozenRate = false);
         listeners.forEach(listener -> listener.onRouteThawed(route));
+    }
+
+    /** Changes the ID of the leg of hop {@code index}. The route stays closed, since an equal one may exist. */
+    void renameLeg(Route route, int index, long legId) {
+        closeRoute(route);
+        RouteRecord.Builder record = route.record.toBuilder();
+        route.record =
+                (index == Route.PREFIX_INDEX ? record.setPrefixId(legId) : record.setLegIds(index, legId)).build();
+        route.key = new Route.Key(route.record, route.record.getQueueClass());
+        listeners.forEach(listener -> listener.onLegRenamed(route));
+    }
+
+    void onFrozenPathCredited(Route route, Path path) {
+        listeners.forEach(listener -> listener.onFrozenPathCredited(route, path));
     }
 
     void onFrozenPathReleased(Route route, Path path) {

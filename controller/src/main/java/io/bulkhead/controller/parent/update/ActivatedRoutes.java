@@ -52,7 +52,8 @@ final class ActivatedRoutes implements RouteVerifier.Listener<Route> {
         boolean hasLiveEnds =
                 isResponsive(route.getSourceDomain(), nowNs) && isResponsive(route.domains[route.links.length], nowNs);
         // The count must be late enough for several probes to have arrived.
-        long maxDelayNs = route.getLatencyNs() + QueueModel.getMaxDelayMs(route.record.getQueueClass()) * Timing.MS;
+        long maxDelayNs = route.getLatencyNs()
+                + QueueModel.getMaxDelayMs(route.getRecord().getQueueClass()) * Timing.MS;
         if (hasLiveEnds && route.getUnreachedNs() > nowNs - route.getProbeWaitNs(nowNs) + maxDelayNs) {
             failures.failUnverifiedRoute(route, nowNs);
             return;

@@ -113,7 +113,7 @@ public final class FailureNotices implements RouteTable.Listener {
         if (route.getSourceDomain() == topology.getOutsideDomain()) {
             return;
         }
-        Failure failure = new Failure(route.record, route.getSourceDomain());
+        Failure failure = new Failure(route.getRecord(), route.getSourceDomain());
         failuresByLabel.put(route.label, failure);
         Session source = parent.children().findSession(route.getSourceDomain());
         if (source != null) {

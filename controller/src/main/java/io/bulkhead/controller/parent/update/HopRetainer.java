@@ -4,6 +4,7 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.recovery.ChildSurveys;
 import io.bulkhead.controller.parent.recovery.RetainedHops;
+import io.bulkhead.controller.parent.recovery.UncertainSources;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
@@ -14,7 +15,6 @@ import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.protocol.SurveyedPath;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,18 +39,14 @@ final class HopRetainer {
         routes = context.parent.routes();
     }
 
-    /**
-     * Retains each of {@code hops} that a lost path may use, and has the others match the log.
-     *
-     * @param uncertainSources the children that may have paths which their surveys do not list
-     */
-    void reviewHops(Map<RetainedHops.Key, Hop> hops, BitSet uncertainSources, long nowNs) {
+    /** Retains each of {@code hops} that a lost path may use, and has the others match the log. Extends {@code uncertainSources}. */
+    void reviewHops(Map<RetainedHops.Key, Hop> hops, UncertainSources uncertainSources, long nowNs) {
         Set<RetainedHops.Key> undecided = surveys.findUndecidedHops(hops.keySet(), uncertainSources);
         context.retainedLabels.clearLabels();
         context.children.getAll().forEach(child -> tracePendingPaths(child, undecided));
         for (Route route : List.copyOf(routes.getRoutes())) {
             if (route.isFrozen()
-                    && !uncertainSources.get(route.getSourceDomain())
+                    && !uncertainSources.mayUseRoute(route)
                     && !context.retainedLabels.hasRoute(route)
                     && route.paths.stream().noneMatch(path -> StateRecovery.isUnsurveyed(path.direction))) {
                 routes.thawRoute(route);
@@ -64,9 +60,8 @@ final class HopRetainer {
      * A lost path's bandwidth counts once its switch confirms it. One that is known only from its meter can rise when a region's
      * parent assigns its request; an orphan keeps it.
      */
-    private void limitRetainedHops(BitSet uncertainSources) {
+    private void limitRetainedHops(UncertainSources inexactSources) {
         boolean isRegion = context.parent.topology().getInventory().hasOutsideDomain();
-        BitSet inexactSources = (BitSet) uncertainSources.clone();
         Map<List<RetainedHops.Key>, MeterLimit> limitsByRoute = new LinkedHashMap<>();
         for (Child child : context.children.getAll()) {
             Set<Long> unconfirmedKeys = surveys.findUnconfirmedKeys(child.number);
@@ -74,7 +69,7 @@ final class HopRetainer {
             for (SurveyedFlow flow : pendingFlows.apply(child)) {
                 Ingress request = flow.getRequest();
                 if ((request.getRevision() == 0 && isRegion) || unconfirmedKeys.contains(request.getFlowKey())) {
-                    inexactSources.set(child.number);
+                    inexactSources.addChild(child.number);
                 }
                 for (SurveyedPath path : flow.getPathsList()) {
                     // The group above sets the rate of its own routes.

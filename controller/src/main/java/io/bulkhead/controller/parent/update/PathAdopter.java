@@ -18,6 +18,7 @@ import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
@@ -127,9 +128,30 @@ final class PathAdopter {
         for (Flow direction : absentFlows) {
             if (StateRecovery.isUnsurveyed(direction)) {
                 resolveAbsentFlow(direction, unknownLabels);
+                releaseFencedPaths(direction, SurveyedFlow.getDefaultInstance());
             }
         }
+        deferredFlows.forEach(this::releaseFencedPaths);
         return new Remainder(deferredFlows, unknownFlows);
+    }
+
+    /** A flow at a fenced switch waits for that switch's entries, but none of them can use a route beyond the fence. */
+    private void releaseFencedPaths(Flow direction, SurveyedFlow surveyed) {
+        if (surveyed.getPathsCount() > 0 || !surveys.isEndpointUnread(direction.source)) {
+            return;
+        }
+        for (Path path : direction.getPaths()) {
+            Route route = path.route;
+            if (route != null && route.isFrozen() && !surveys.isReachableFromUnreadSwitch(route)) {
+                context.paths.releasePath(path);
+                context.log.publishFlow(direction.owner);
+                if (direction.owner.getState() == FlowState.INSTALLED) {
+                    context.log.setCause(direction.owner, ChangeCause.PATH_FAILURE);
+                    context.log.publishState(direction.owner, FlowState.PENDING, null);
+                }
+                context.schedule.invalidateFlow(direction.owner);
+            }
+        }
     }
 
     /** Absence proves no delete: the flow may have been refused, or its switch may have restarted. */
@@ -158,6 +180,7 @@ final class PathAdopter {
     /** The switch does not have the logged paths. Their routes are frozen, so the entry keeps whatever it uses of them. */
     private void refuseFlow(Flow direction, Refusal refusal) {
         FlowTask.of(direction).unsurveyedChild = context.children.getSource(direction);
+        direction.copyHeldPaths().forEach(context.retainedHops::keepPathRate);
         direction.copyHeldPaths().forEach(context.paths::releasePath);
         context.paths.withdrawCommit(direction);
         context.log.publishState(direction.owner, FlowState.REFUSED, refusal);
@@ -335,7 +358,7 @@ final class PathAdopter {
             return null;
         }
         if (context.parent.counters().isLabelOfAncestor(label)) {
-            return known != null && known.getSourceDomain() == direction.source.getDomain() ? known.record : null;
+            return known != null && known.getSourceDomain() == direction.source.getDomain() ? known.getRecord() : null;
         }
         ChildSurveys.Trace trace = surveys.traceRoute(context.children.getSource(direction), listed);
         RouteRecord traced = trace.findRoute();

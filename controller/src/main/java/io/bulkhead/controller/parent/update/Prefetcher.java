@@ -111,7 +111,7 @@ final class Prefetcher {
                     + route.links.length
                     + route.domains.length
                     + route.getFlowLimits().rateKbps()
-                    + route.record.getLabel()
+                    + route.getRecord().getLabel()
                     + route.getFirstHopIndex();
         }
         checksum += sum;

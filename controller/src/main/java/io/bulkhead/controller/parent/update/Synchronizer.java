@@ -21,6 +21,7 @@ import io.bulkhead.routing.BoundaryTopology;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -126,6 +127,7 @@ final class Synchronizer {
         endDisputes(child);
         synchronizeFlows(child, session, recovery, nowNs);
         repeatFailuresOfRemovals(hello, session);
+        sendRemovedPaths(child, hello, session);
         recovery.sendUnreadBandwidth();
         // Otherwise a child could keep the parent busy removing what it never had.
         int expectedCount = child.ingressFlows.size() + hopCount;
@@ -240,6 +242,24 @@ final class Synchronizer {
             Route route = routes.findRoute(label);
             if (route == null ? !context.parent.counters().isRecovering() : route.isFailed()) {
                 session.getOutbox().addFailedRoutes(label);
+            }
+        }
+    }
+
+    private void sendRemovedPaths(Child child, Hello hello, Session session) {
+        for (long key : child.isRegion ? Set.<Long>of() : new LinkedHashSet<>(hello.getPendingRemovalsList())) {
+            Flow direction = context.parent.flows().findByKey(key);
+            if (direction == null || direction.source.getDomain() != child.number) {
+                continue;
+            }
+            for (Path path : direction.copyHeldPaths()) {
+                if (path.route != null && path.getState() != PathState.PREPARING) {
+                    session.getOutbox()
+                            .addRemovedPathsBuilder()
+                            .setFlowKey(key)
+                            .setFirstLegId(path.getRecord().getFirstLegId())
+                            .setRouteLabel(path.route.label);
+                }
             }
         }
     }
