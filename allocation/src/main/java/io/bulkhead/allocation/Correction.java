@@ -48,11 +48,10 @@ record Correction(int domain, int[] firstAssumedSrlgs, int[] secondAssumedSrlgs,
         return alternatives.size() == 1 && firstAssumedSrlgs.length == 0 && secondAssumedSrlgs.length == 0;
     }
 
-    /** Returns whether every alternative raises the latency of a leg. {@code second} is null for a single path. */
-    boolean contradictsPaths(AbstractPath first, @Nullable AbstractPath second) {
+    /** Returns whether every alternative raises the latency of a leg. One side is null for a single path. */
+    boolean contradictsPaths(@Nullable AbstractPath first, @Nullable AbstractPath second) {
         for (Alternative alternative : alternatives) {
-            if (!raisesPath(alternative.firstBounds, first)
-                    && (second == null || !raisesPath(alternative.secondBounds, second))) {
+            if (!raisesPath(alternative.firstBounds, first) && !raisesPath(alternative.secondBounds, second)) {
                 return false;
             }
         }
@@ -60,8 +59,8 @@ record Correction(int domain, int[] firstAssumedSrlgs, int[] secondAssumedSrlgs,
     }
 
     /** Returns whether {@code bounds}, of one of the alternatives, are above the latency of a leg of {@code path}. */
-    boolean raisesPath(@Nullable LegBounds bounds, AbstractPath path) {
-        return bounds != null && bounds.raisesPath(domain, path);
+    boolean raisesPath(@Nullable LegBounds bounds, @Nullable AbstractPath path) {
+        return bounds != null && path != null && bounds.raisesPath(domain, path);
     }
 
     /** Lower bounds for each path; null for none. */

@@ -308,7 +308,8 @@ final class LinkSearch {
 
     /**
      * Labels only the exits that may be next, and queues {@code node} again for the rest (partial expansion). Where nothing
-     * is in the way, that is the one exit of the goal's tree. The margin grows with the detour.
+     * is in the way, that is the one exit of the goal's tree. The margin grows with the detour. A backward search runs only where
+     * something is in the way, so it labels all exits.
      */
     private void relaxExits(int node, long key, int domain, int[] legsUs, int fromPort, int toPort) {
         int[] exits = topology.exits[domain];
@@ -316,7 +317,7 @@ final class LinkSearch {
         int offset = graph.view.portOffsets[domain];
         long cost = costs[node];
         int slackUs = limitUs - getLatencyUs(cost);
-        int marginUs = goalTree == null || ++partialCount > MAX_PARTIAL_COUNT
+        int marginUs = goalTree == null || isInbound || ++partialCount > MAX_PARTIAL_COUNT
                 ? slackUs
                 : (int) Math.min(slackUs, key - cost + Math.max(0, key - leastKey));
         int nextUs = Integer.MAX_VALUE;

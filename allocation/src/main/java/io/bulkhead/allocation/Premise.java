@@ -57,6 +57,6 @@ record Premise(
         AbstractPath first = candidate.paths.get(0);
         AbstractPath second = candidate.paths.size() == 2 ? candidate.paths.get(1) : null;
         return (second != null || bounds.isUnconditional())
-                && (bounds.contradictsPaths(first, second) || bounds.swapSides().contradictsPaths(first, second));
+                && (bounds.contradictsPaths(first, second) || bounds.contradictsPaths(second, first));
     }
 }

@@ -8,10 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What one flow may use of a view. It runs that flow's searches, on one thread at a time. */
 final class SearchGraph {
-    /** A longer search has probably met an obstacle near its goal, which a search from there finds at once. */
-    private static final int FIRST_EXPANSION_COUNT = 16;
+    /** A longer search from the source has probably met an obstacle near its goal, which a search from there finds at once. */
+    private static final int FORWARD_EXPANSION_COUNT = 16;
 
-    private static final int SECOND_EXPANSION_COUNT = 48;
+    /** In a shortage, a search from the destination ends first in 19 of 20 cases. See journal/shortages.md. */
+    private static final int BACKWARD_EXPANSION_COUNT = 160;
 
     final TopologyView view;
 
@@ -73,14 +74,14 @@ final class SearchGraph {
         boolean prefersBackward = hints.prefersBackward;
         LinkSearch first = prepareSearch(prefersBackward, source, destination, constraints)
                 .startSearch(prefersBackward ? source : destination, directUs, limitUs, penalized);
-        if (first.expandNodes(FIRST_EXPANSION_COUNT)) {
+        int firstCount = prefersBackward ? BACKWARD_EXPANSION_COUNT : FORWARD_EXPANSION_COUNT;
+        if (first.expandNodes(firstCount)) {
             return first;
         }
         LinkSearch second = prepareSearch(!prefersBackward, source, destination, constraints)
                 .startSearch(prefersBackward ? destination : source, directUs, limitUs, penalized);
-        for (int count = prefersBackward ? FIRST_EXPANSION_COUNT : SECOND_EXPANSION_COUNT;
-                !second.expandNodes(count); ) {
-            if (first.expandNodes(prefersBackward ? SECOND_EXPANSION_COUNT : FIRST_EXPANSION_COUNT)) {
+        while (!second.expandNodes(prefersBackward ? FORWARD_EXPANSION_COUNT : BACKWARD_EXPANSION_COUNT)) {
+            if (first.expandNodes(firstCount)) {
                 return first;
             }
         }
