@@ -9,7 +9,7 @@
  * <p>A search counts less urgent holds as free, and their demands are revoked and search again. Nothing committed is
  * displaced here. A demand that has all its legs is granted unless more urgent, unresolved demands exceed the free
  * bandwidth beside one of its holds. That wait is bounded by a deadline, and so is the time for which one demand delays
- * others. A repair's wait counts from the failure, and ends sooner if the lag of most children leaves it too little time for its remaining
+ * others. A repair's wait counts from its latest failure, and ends up to a quarter sooner if the lag of most children leaves it too little time for its remaining
  * rounds. A standby has fewer of those than a first path, and so waits longer. A demand keeps one account for each child, of its late answers, repeated rounds and revoked holds, so a liar
  * has one deadline however it combines its delays. The wait for a grant is no part of that account. {@code revocation.pml} checks the rules with Spin.
  *

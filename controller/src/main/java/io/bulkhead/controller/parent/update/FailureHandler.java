@@ -347,6 +347,10 @@ public final class FailureHandler {
             context.log.setCause(flow, ChangeCause.PATH_FAILURE);
         }
         FlowTask task = FlowTask.of(flow);
+        // An earlier search for a standby must not use up this repair's contention, or its wait for more urgent flows.
+        if (task.demandedNs != FlowTask.NOT_DEMANDED) {
+            task.demandedNs = nowNs;
+        }
         if (flow.getState() != FlowState.INSTALLED) {
             context.log.publishFlow(flow);
         } else {

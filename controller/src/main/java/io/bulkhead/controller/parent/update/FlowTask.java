@@ -24,7 +24,7 @@ final class FlowTask implements Flow.Attachment {
     @Nullable
     FlowDemand expectedStandby;
 
-    /** Since when the flow has lacked both paths and a final refusal, over all its demands. */
+    /** Since when the flow has lacked both paths and a final refusal, over all its demands. The loss of a further path restarts it. */
     long demandedNs = NOT_DEMANDED;
 
     @Nullable
