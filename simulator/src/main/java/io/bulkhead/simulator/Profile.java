@@ -8,7 +8,10 @@ public enum Profile {
     /** Also the machines' speed, the controllers' settings, storms, long outages, lost disks, and liars with one tactic. */
     FULL,
 
-    /** Also station LANs, any IP traffic, streams, and 1+1 protection. */
+    /** As {@link #FULL}, and also restores, changed inventories, rejected puts, and children that are late but in order. */
+    MAINTENANCE,
+
+    /** As {@link #FULL}, and also station LANs, any IP traffic, streams, and 1+1 protection. */
     SUBSTATION,
     /** Also preemptible flows. */
     PREEMPTION;

@@ -19,6 +19,7 @@ import java.util.function.LongSupplier;
 final class RandomFaults {
     private static final long MAX_DURATION_NS = 2_500 * MILLISECOND_NS;
     private static final long MAX_LONG_DURATION_NS = 25_000 * MILLISECOND_NS;
+    private static final long MAX_MESSAGE_DELAY_NS = 700 * MILLISECOND_NS;
     private static final long SILENT_DETECTION_NS = 150 * MILLISECOND_NS;
 
     private final Scheduler scheduler;
@@ -61,12 +62,27 @@ final class RandomFaults {
                                     scheduler.drawElement(List.of(Group.Peers.values())),
                                     drawFaultDuration(MAX_DURATION_NS / 10, 2 * MAX_DURATION_NS)));
         }
+        if (profile == Profile.MAINTENANCE) {
+            enableFault(0.3, () -> drawChild().restoreBackup(drawFaultDuration()));
+            enableFault(
+                    0.7,
+                    () -> drawChild()
+                            .delayMessages(
+                                    scheduler.drawDuration(50 * MILLISECOND_NS, MAX_MESSAGE_DELAY_NS),
+                                    drawFaultDuration(MAX_DURATION_NS / 2, 4 * MAX_DURATION_NS)));
+        }
     }
 
     private void enableFault(double probability, Runnable fault) {
         if (scheduler.drawChance(probability)) {
             enabledFaults.add(fault);
         }
+    }
+
+    private Group drawChild() {
+        return scheduler.drawElement(cluster.getGroups().stream()
+                .filter(group -> !group.getId().equals(Network.PARENT_GROUP))
+                .toList());
     }
 
     private Group drawDomain() {

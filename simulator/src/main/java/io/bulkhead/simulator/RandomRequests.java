@@ -8,6 +8,11 @@ import io.bulkhead.model.Receivers;
 import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.FlowChange;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.Submit;
+import io.bulkhead.simulator.check.Violation;
 import io.bulkhead.simulator.cluster.Operator;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
@@ -27,6 +32,7 @@ final class RandomRequests {
     private final List<FlowSpec> deletedFlows = new ArrayList<>();
     private final boolean hasSubstations;
     private final boolean hasPreemption;
+    private final boolean sendsConflicts;
     private int lastPort;
     private int groupDrawCount;
 
@@ -37,6 +43,7 @@ final class RandomRequests {
     RandomRequests(Simulation simulation, Profile profile) {
         hasSubstations = profile.hasSubstations();
         hasPreemption = profile == Profile.PREEMPTION;
+        sendsConflicts = profile == Profile.MAINTENANCE;
         scheduler = simulation.scheduler();
         network = simulation.fabric().getNetwork();
         operator = simulation.getOperator();
@@ -55,6 +62,9 @@ final class RandomRequests {
     }
 
     void sendRequest() {
+        if (sendsConflicts && flows.size() > 1 && !operator.hasUnacknowledgedRequests() && scheduler.drawChance(0.1)) {
+            sendConflictingPut();
+        }
         int choice = scheduler.getRandom().nextInt(10);
         if (choice < 2 || flows.isEmpty()) {
             createFlow();
@@ -78,6 +88,24 @@ final class RandomRequests {
                 default -> putFlow(drawRules(spec.toBuilder()));
             }
         }
+    }
+
+    /** Gives the first flow the match of the last. The checker does not hear of that, so it finds any effect. */
+    private void sendConflictingPut() {
+        FlowSpec.Builder spec =
+                flows.get(flows.size() - 1).toBuilder().setId(flows.get(0).getId());
+        operator.sendRequest(
+                GatewayMessage.newBuilder()
+                        .setSubmit(Submit.newBuilder()
+                                .addChanges(FlowChange.newBuilder().setPut(spec))),
+                reply -> {
+                    if (reply.hasSubmitReply()
+                            && reply.getSubmitReply().getOutcomes(0).getCode() == Outcome.Code.ACCEPTED) {
+                        throw new Violation(
+                                Violation.Invariant.DURABILITY,
+                                "a put with another flow's match was accepted for " + spec.getId());
+                    }
+                });
     }
 
     List<FlowSpec> getFlows() {

@@ -146,8 +146,21 @@ public final class RandomScenario {
             restartGroupsBesideSlowLink();
             simulation.quiescence().waitUntilResolved();
         }
+        if (options.profile() == Profile.MAINTENANCE) {
+            runMaintenance();
+        }
+        simulation.quiescence().waitUntilLatenciesAreTrue();
         requests.deleteAllFlows();
         simulation.quiescence().waitUntilEmpty();
+    }
+
+    private void runMaintenance() {
+        RandomMaintenance maintenance = new RandomMaintenance(simulation);
+        if (options.mode() == ParentMode.MODEL && scheduler.drawChance(0.5)) {
+            maintenance.restoreAfter(() -> runRound(1), requests);
+        } else {
+            maintenance.runWithChangedInventory(this::runRound);
+        }
     }
 
     private boolean drawFullChance(double probability) {
@@ -191,9 +204,13 @@ public final class RandomScenario {
     }
 
     private void runRound() {
+        runRound(0.35);
+    }
+
+    private void runRound(double faultProbability) {
         // An update takes tens of milliseconds, so short gaps put faults between its steps.
         for (int count = scheduler.getRandom().nextInt(4, 20); count > 0; count--) {
-            if (scheduler.drawChance(0.35)) {
+            if (scheduler.drawChance(faultProbability)) {
                 faults.injectFault();
             } else {
                 for (int index = 0; index < scale; index++) {

@@ -10,7 +10,9 @@
  *   <li>In a tenth, send traffic for 3 to 30 s with no request or fault. In a fifth, stall switches or overload the top
  *       group, by up to 3.8 s: no path may be shut, no packet lost, and no child penalized for the top group. In a
  *       twelfth, slow a link down and restart groups: a path that has shown its latency may not show {@code ok} again.
- *   <li>Delete every flow.
+ *   <li>With the profile {@code MAINTENANCE}, run a round of faults and restore the top group from before it, or a round
+ *       in which one group's inventory has longer links.
+ *   <li>Compare each record's latencies with the tables, and delete every flow.
  * </ol>
  *
  * <p>After each of these, the faults end (some cuts stay), and the system has 30 s of virtual time to become quiescent.
@@ -22,6 +24,7 @@
  *   <li>A group's leader, or all its replicas: kill, pause, isolation, or deposition that the leader notices late;
  *       repeated stalls; up to 2.5 s, and in a few seeds 25 s.
  *   <li>The disks of a domain or a region: all of them empty, or as they were at any earlier instant.
+ *   <li>With {@code MAINTENANCE}: the restore of a domain or a region, and up to 700 ms of delay for all its messages.
  *   <li>The log: slow commits; at an election any suffix of the uncommitted appends is lost.
  *   <li>Connections: delays, stalls, resets that lose a suffix of what was sent, OpenFlow batches that stop half way.
  *   <li>Links: cuts and repairs of a link or an SRLG, which each end notices within 1 or 150 ms.

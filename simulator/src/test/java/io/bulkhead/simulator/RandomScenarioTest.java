@@ -31,6 +31,8 @@ class RandomScenarioTest {
         "FULL, MODEL, 3, 80",
         "FULL, LIAR, 3, 3",
         "FULL, MODEL, 4, 40",
+        "MAINTENANCE, MODEL, 2, 20",
+        "MAINTENANCE, MODEL, 3, 10",
         "SUBSTATION, MODEL, 2, 60",
         "SUBSTATION, MODEL, 3, 20",
         "PREEMPTION, MODEL, 2, 40",

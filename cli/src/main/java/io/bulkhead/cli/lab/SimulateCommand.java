@@ -58,7 +58,7 @@ final class SimulateCommand implements Callable<Integer> {
             names = "--profile",
             paramLabel = "NAME",
             description =
-                    "What a seed draws: basic (requests, faults and lies), full (also timings, storms, lost disks and more), or substation (also 1+1 protection and streams). Default: full.")
+                    "What a seed draws: basic (requests, faults and lies), full (also timings, storms, lost disks and more), maintenance (full, with restores, changed inventories and late children), or substation (also 1+1 protection and streams). Default: full.")
     private Profile profile = Profile.FULL;
 
     @Option(names = "--trace", description = "Print each fault, control message and path change of one seed.")

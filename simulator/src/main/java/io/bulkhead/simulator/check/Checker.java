@@ -233,6 +233,10 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         statuses.checkSettledRecords(allowsEndedLoss);
     }
 
+    void checkLatencies() {
+        statuses.checkLatencies();
+    }
+
     boolean hasEndpointInLiar(RequestHistory history) {
         return history.hasSpec(
                 spec -> fabric.getEndpointSwitch(spec.getSource()).wasCompromised()

@@ -114,6 +114,15 @@ public final class QuiescenceChecker {
         checker.markQuiescent(operator);
     }
 
+    /** Waits until each record has the latencies of its paths, which an inspection may have to correct. Requires quiescence. */
+    public void waitUntilLatenciesAreTrue() {
+        try {
+            checker.checkLatencies();
+        } catch (Violation uninspected) {
+            waitUntilPassing(checker::checkLatencies);
+        }
+    }
+
     private void checkResolved(boolean allowsEndedLoss) {
         checkRequests();
         checkPaths();

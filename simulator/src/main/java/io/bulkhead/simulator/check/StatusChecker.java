@@ -5,6 +5,7 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.FlowHealth;
@@ -175,6 +176,29 @@ final class StatusChecker {
                     || (record.getState() == FlowState.INSTALLED && !isHealthTrue)) {
                 throw createViolation(record, "the tables have " + walks);
             }
+        }
+    }
+
+    /** Requires {@link #checkSettledRecords}, and inventories with the true latencies. */
+    void checkLatencies() {
+        for (RequestHistory history : checker.getHistories()) {
+            FlowRecord record = cluster.getOperator().findRecord(history.flowId);
+            if (record != null && record.getState() != FlowState.DELETED) {
+                Streams.forEachPair(
+                        record.getPathsList().stream(),
+                        checker.getMonitor(record.getSpec()).getWalks().stream(),
+                        (path, walk) -> checkLatency(record, path.getLatencyUs(), walk));
+            }
+        }
+    }
+
+    private static void checkLatency(FlowRecord record, int publishedUs, Walk walk) {
+        if (walk.isComplete()
+                && publishedUs
+                        != walk.wires().stream()
+                                .mapToLong(wire -> wire.link().latencyUs())
+                                .sum()) {
+            throw createViolation(record, "latency_us=" + publishedUs + " is not that of " + walk);
         }
     }
 

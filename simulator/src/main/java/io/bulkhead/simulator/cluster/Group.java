@@ -196,6 +196,19 @@ public final class Group {
         }
     }
 
+    /** As {@link #setMessageDelay}, but as a fault that lasts for {@code durationNs}. */
+    public void delayMessages(long delayNs, long durationNs) {
+        streamLeaderHost().forEach(host -> {
+            scheduler.trace(() -> "delay the messages of %s by %d ms for %d ms"
+                    .formatted(host, delayNs / MILLISECOND_NS, durationNs / MILLISECOND_NS));
+            activeFaultCount++;
+            host.setMessageDelay(delayNs);
+            scheduler.schedule(durationNs, () -> host.setMessageDelay(0));
+            // The last delayed message is in flight until then.
+            scheduler.schedule(durationNs + delayNs, () -> activeFaultCount--);
+        });
+    }
+
     public boolean hasReachableLeader() {
         return leader != null && leader.host.isReachable() && !leader.equals(partitionedLeader);
     }
