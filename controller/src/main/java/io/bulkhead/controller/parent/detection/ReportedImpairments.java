@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.detection;
 
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
@@ -9,6 +10,7 @@ import io.bulkhead.protocol.FlowHealth;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import java.util.Objects;
 
 /** The routes that regions say are impaired inside them. A region repeats its report for as long as that holds. */
 final class ReportedImpairments {
@@ -41,6 +43,25 @@ final class ReportedImpairments {
             entriesByLabel.put(route.label, new Entry(route, impairment, nowNs));
             failures.impairRoute(route, impairment);
         }
+    }
+
+    /**
+     * Takes over an earlier leader's impairment of {@code route} if a region has reported it. This group locates a fault at
+     * a single child only for a blackhole, which is a transit child that loses packets.
+     */
+    boolean tryAdoptImpairment(Route route, Children children, long nowNs) {
+        Impairment impairment = Objects.requireNonNull(route.getImpairment());
+        int index = impairment.fromIndex();
+        boolean isReported = index == impairment.toIndex()
+                && index >= 0
+                && children.getChild(route.domains[index]).isRegion
+                && (index == 0
+                        || index == route.links.length
+                        || !impairment.health().equals(RouteChecks.LOSSY_HEALTH));
+        if (isReported) {
+            entriesByLabel.put(route.label, new Entry(route, impairment, nowNs));
+        }
+        return isReported;
     }
 
     void clearExpired(long nowNs) {

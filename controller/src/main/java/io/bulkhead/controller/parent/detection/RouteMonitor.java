@@ -127,7 +127,8 @@ public final class RouteMonitor implements RouteTable.Listener {
     /** Requires the routes' findings to be restored. */
     public void adoptImpairments() {
         for (Route route : routes.getRoutes()) {
-            if (route.isImpairedForAllPaths()) {
+            if (route.isImpairedForAllPaths()
+                    && !reportedImpairments.tryAdoptImpairment(route, children, environment.getTimeNs())) {
                 checks.adoptImpairment(route, Objects.requireNonNull(route.getImpairment()));
             }
         }

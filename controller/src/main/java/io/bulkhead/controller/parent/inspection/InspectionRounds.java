@@ -47,6 +47,9 @@ final class InspectionRounds {
         @Nullable
         List<LegProperties> reply;
 
+        /** The child is still lying, and may stop without a new session. */
+        boolean hasOmittedLegs;
+
         LegProperties getProperties(LegQuery leg) {
             int index = Objects.requireNonNull(indexes.get(leg));
             return reply != null && index < reply.size() ? reply.get(index) : LegProperties.getDefaultInstance();
@@ -70,7 +73,7 @@ final class InspectionRounds {
     private final Long2ObjectLinkedOpenHashMap<Round> roundsById = new Long2ObjectLinkedOpenHashMap<>();
     private long lastRequestId;
 
-    /** {@code onUnsettled} receives the number of each child that is late, or is at a bottleneck. */
+    /** {@code onUnsettled} receives the number of each child that is late, omits a leg, or is at a bottleneck. */
     InspectionRounds(ParentContext parent, IntConsumer onUnsettled) {
         this.parent = parent;
         this.onUnsettled = onUnsettled;
@@ -112,6 +115,7 @@ final class InspectionRounds {
         ChildQuery query = round == null ? null : round.queries().get(domain);
         if (round != null && query != null && query.reply == null) {
             query.reply = reply.getLegsList();
+            query.hasOmittedLegs = reply.getLegsCount() < query.indexes.size();
             if (round.isAnswered()) {
                 finishRound(roundsById.remove(reply.getRequestId()));
             }
@@ -135,7 +139,9 @@ final class InspectionRounds {
 
     private void finishRound(Round round) {
         round.queries().forEach((domain, query) -> {
-            if (query.reply == null || query.reply.stream().anyMatch(leg -> leg.getBottlenecksCount() > 0)) {
+            if (query.reply == null
+                    || query.hasOmittedLegs
+                    || query.reply.stream().anyMatch(leg -> leg.getBottlenecksCount() > 0)) {
                 reportUnsettled(round, domain);
             }
         });
