@@ -3,6 +3,7 @@ package io.bulkhead.simulator;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transit domain x is honest and late. That costs time, but neither the flows that need it their update, nor x its trust. */
 class LateDomainTest {
@@ -90,9 +90,7 @@ class LateDomainTest {
         assertThat(measureOutageMs(fixture, flow)).isLessThan(6 * DEADLINE_MS);
     }
 
-    /** The outer region reports the inner one's late hop as unconfirmed. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void flowThatNeedsALateDomainOfAnInnerRegionIsInstalled() {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST,
@@ -105,6 +103,70 @@ class LateDomainTest {
         fixture.runForMs(5_000);
 
         assertThat(measureOutageMs(fixture, flow)).isLessThan(10 * DEADLINE_MS);
+    }
+
+    private static ChainFixture createRegionFixture(String... otherChains) {
+        return new ChainFixture(
+                Conditions.FAST,
+                Map.of("p", "east", "x", "east", "q", "east"),
+                ObjectArrays.concat(
+                        new String[] {"100 a b e", "900 a p x q e", "2000 u v w"}, otherChains, String.class));
+    }
+
+    /** The region reports the hop of x as late after 600 ms. */
+    @ParameterizedTest
+    @ValueSource(ints = {160, 200})
+    void lateHopInARegionCancelsNoOnlyAttempt(int delayMs) {
+        ChainFixture fixture = createRegionFixture();
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+        delayMessages(fixture, "x", delayMs);
+        fixture.runForMs(5_000);
+        Set<RefusalReason> reasons = recordRefusals(fixture, flow);
+
+        assertThat(measureOutageMs(fixture, flow)).isLessThan(7 * delayMs);
+        assertThat(reasons).isEmpty();
+    }
+
+    @Test
+    void flowLeavesALateHopForAnotherDomainOfItsRegion() {
+        ChainFixture fixture = createRegionFixture("3000 p q");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+        fixture.liar.getScript("x").commandFilter = commands -> {
+            if (commands.getHopsCount() > 0) {
+                fixture.fabric
+                        .getDomainSwitches("x")
+                        .forEach(node -> node.getHost().setMessageDelay(1_200 * MS));
+            }
+            return commands;
+        };
+
+        assertThat(measureOutageMs(fixture, flow)).isLessThan(DEADLINE_MS);
+        assertThat(fixture.isRoutedThrough(flow, "x")).isFalse();
+    }
+
+    /** The region drops x after 500 ms. */
+    @Test
+    void pauseInARegionShowsNoRefusalOfAFlowThatIsInstalledInTime() {
+        ChainFixture fixture = createRegionFixture();
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+        Set<RefusalReason> reasons = recordRefusals(fixture, flow);
+        fixture.cluster.getGroup("x").injectFault(Group.Fault.PAUSE, 700 * MS, true);
+
+        assertThat(measureOutageMs(fixture, flow)).isLessThan(DEADLINE_MS);
+        assertThat(reasons).isEmpty();
+    }
+
+    @Test
+    void flowThatNeedsALateDomainOfARegionShowsAsRefusedWithinTwoDeadlines() {
+        ChainFixture fixture = createRegionFixture();
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+        delayMessages(fixture, "x", 600);
+        fixture.runForMs(5_000);
+
+        fixture.cutLink("a-b");
+
+        assertThat(fixture.measureMsUntil(() -> fixture.getRecord(flow).getState() == FlowState.REFUSED))
+                .isLessThan(2 * DEADLINE_MS);
     }
 
     @Test

@@ -108,7 +108,7 @@ public final class ReportHandler {
                 child,
                 report.getUnconfirmedRoutesList(),
                 route -> engine.hopReports.onUnconfirmed(route, child, nowNs));
-        forEachRoute(child, report.getLateRoutesList(), route -> engine.hopReports.onLate(route, child, nowNs));
+        forEachRoute(child, report.getLateRoutesList(), route -> engine.hopReports.onLate(route, child));
         forEachRoute(child, report.getConfirmedRoutesList(), route -> engine.hopReports.onConfirmed(route, child));
         handleReplies(child, session, report);
         engine.resolveStatuses(

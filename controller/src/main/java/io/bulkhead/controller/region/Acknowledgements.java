@@ -9,19 +9,22 @@ import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.controller.uplink.ParentSession.PendingCommands;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.PartialAcknowledgement;
+import io.bulkhead.protocol.Report;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * Acknowledges a parent's Commands, in order, once their hops are in the region's log and applied by its children. The
  * routes of a child that is absent or idle are reported as unconfirmed, so that it cannot stall the whole region. Until then,
  * partial acknowledgements let the updates go on that do not need it. Those of a child with a backlog are reported as late
- * instead, and as confirmed once it has applied them.
+ * instead, and as confirmed once it has applied them. The same reports of an inner region are passed on.
  */
 final class Acknowledgements {
     /** The routes whose hops one child has been sent. */
@@ -56,6 +59,8 @@ final class Acknowledgements {
         }
     }
 
+    private record InnerHop(int region, Route route) {}
+
     private final RegionContext context;
     private final UpwardReport report;
     private final ArrayDeque<Pending> queue = new ArrayDeque<>();
@@ -64,6 +69,9 @@ final class Acknowledgements {
     private final Set<Wait> lateWaits = new LinkedHashSet<>();
 
     private final Multiset<Route> lateRoutes = HashMultiset.create();
+
+    /** The {@link #lateWaits} that end with an inner region's word, and not with its acknowledgement. */
+    private final Map<InnerHop, Wait> innerWaits = new LinkedHashMap<>();
 
     Acknowledgements(RegionContext context, UpwardReport report) {
         this.context = context;
@@ -74,6 +82,41 @@ final class Acknowledgements {
         queue.clear();
         lateWaits.clear();
         lateRoutes.clear();
+        innerWaits.clear();
+    }
+
+    void onChildReport(Child child, Report childReport) {
+        Session session = child.getSession();
+        if (!child.isRegion || session == null) {
+            return;
+        }
+        for (InnerHop hop : listInnerHops(child, childReport.getLateRoutesList())) {
+            Wait wait = new Wait(child, session);
+            wait.routes.add(hop.route());
+            if (innerWaits.putIfAbsent(hop, wait) == null) {
+                lateWaits.add(wait);
+                lateRoutes.add(hop.route());
+            }
+            // Each report is for the updates that have joined the route since the last.
+            report.setRouteLate(hop.route().label, true);
+        }
+        listInnerHops(child, childReport.getUnconfirmedRoutesList()).forEach(hop -> endInnerWait(hop, false));
+        listInnerHops(child, childReport.getConfirmedRoutesList()).forEach(hop -> endInnerWait(hop, true));
+    }
+
+    private List<InnerHop> listInnerHops(Child region, List<Integer> labels) {
+        return labels.stream()
+                .map(context.routes()::findRoute)
+                .filter(route -> route != null && route.isInherited && route.findDomainIndex(region.number) >= 0)
+                .map(route -> new InnerHop(region.number, route))
+                .toList();
+    }
+
+    private void endInnerWait(InnerHop hop, boolean isApplied) {
+        Wait wait = innerWaits.remove(hop);
+        if (wait != null) {
+            endLateWait(wait, isApplied);
+        }
     }
 
     /** {@code routes} are those whose hops this step sends for the Commands, apart from removals. */
@@ -140,10 +183,15 @@ final class Acknowledgements {
     }
 
     void advance(ParentSession session, long nowNs) {
+        innerWaits.keySet().stream()
+                .filter(hop -> !hop.route().isInUse())
+                .toList()
+                .forEach(hop -> endInnerWait(hop, false));
         lateWaits.stream()
                 .filter(wait -> wait.child.getSession() != wait.session)
                 .toList()
                 .forEach(wait -> endLateWait(wait, false));
+        innerWaits.values().removeIf(wait -> !lateWaits.contains(wait));
         for (Pending pending = queue.peek(); pending != null; pending = queue.peek()) {
             long receivedNs = pending.receivedNs;
             pending.waits.values().removeIf(wait -> abandonWait(wait, receivedNs, nowNs));

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.region;
 
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
@@ -120,8 +119,7 @@ final class ObservationRelay {
     void onChildReport(Child child, Report childReport) {
         childReport.getPortsList().forEach(status -> relayPort(child, status));
 
-        // The lateness of an inner region's domain ends an update of the group above.
-        for (int label : Iterables.concat(childReport.getUnconfirmedRoutesList(), childReport.getLateRoutesList())) {
+        for (int label : childReport.getUnconfirmedRoutesList()) {
             if (findRouteIn(child, label) != null) {
                 report.addUnconfirmedRoute(label);
             }

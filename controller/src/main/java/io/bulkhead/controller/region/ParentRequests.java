@@ -434,8 +434,9 @@ final class ParentRequests implements Allocator.Listener<ParentRequests.RequestD
                 IntStream.range(0, sessions.length).filter(demand::awaitsDomain).toArray()) {
             Child child = context.children().getChild(domain);
             boolean isEndDomain = request.resolved.hasEndpointIn(domain);
-            boolean isIdle =
-                    context.deadlines().getIdleNs(child, demand.getRoundStartNs()) > getTimeoutNs(child, isEndDomain);
+            // An inner region that is told to wait for its domains has nothing to answer meanwhile.
+            boolean isIdle = context.deadlines().getIdleNs(child, demand.getRoundStartNs())
+                    > getTimeoutNs(child, isEndDomain || (isWaiting && child.isRegion));
             if (isIdle) {
                 context.trust().markSlow(domain, nowNs);
             }

@@ -144,6 +144,7 @@ public final class Region implements Uplink.Child {
     private void onChildReport(Child child, Report childReport) {
         faults.onChildReport(child, childReport);
         relay.onChildReport(child, childReport);
+        acknowledgements.onChildReport(child, childReport);
         flows.unknownFlowRelay.onChildReport(child, childReport);
         requests.displacedRoutes.onChildReport(child, childReport, report);
         requests.onChildReport(child, childReport);

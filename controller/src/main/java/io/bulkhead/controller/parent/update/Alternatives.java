@@ -7,6 +7,7 @@ import io.bulkhead.controller.parent.allocation.Demand;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Reserve;
+import io.bulkhead.routing.BoundaryTopology;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -69,7 +70,7 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
     private final List<Search> searches = new ArrayList<>();
     private long nextKey = FIRST_KEY;
 
-    /** {@code neededDomainListener} takes an update whose flow has no paths without a domain, and that domain. */
+    /** {@code neededDomainListener} takes an update whose flow has no paths without a child, and that child. */
     Alternatives(EngineContext context, ActiveUpdates updates, ObjIntConsumer<Update> neededDomainListener) {
         this.neededDomainListener = neededDomainListener;
         this.context = context;
@@ -82,7 +83,7 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
         beginSearch(update, lateDomains, false);
     }
 
-    /** Finds out whether the flow can do without the transit child {@code domain}, which has used up its deadline. */
+    /** Finds out whether the flow can do without {@code domain}, a transit child or a domain in a region, which has used up its deadline. */
     void beginExhaustiveSearch(Update update, int domain, long nowNs) {
         update.overdueDomain = domain;
         update.overdueSearchNs = nowNs;
@@ -106,6 +107,7 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
 
     private void beginNegotiation(Search search) {
         Update update = search.update;
+        BoundaryTopology topology = context.parent.topology();
         Negotiation.Options options = Objects.requireNonNull(update.options);
         BitSet avoided = search.isExhaustive
                 ? findUselessDomains(update)
@@ -121,12 +123,12 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
         allocator.beginNegotiation(
                 search,
                 new Negotiation(
-                        update.getSearchedSpec(),
+                        ExclusionPolicy.excludeMembers(update.getSearchedSpec(), avoided, topology),
                         new Negotiation.Options(
                                 heldPaths,
                                 options.survivor(),
                                 options.singlePath() || (search.isExhaustive && update.flow.lacksUsablePath()),
-                                avoided,
+                                avoided.get(0, topology.getDomainCount()),
                                 options.avoidedLinks(),
                                 options.keepsReservations()),
                         GroupMembers.selectRelatedPaths(update)));
@@ -219,7 +221,11 @@ final class Alternatives implements Allocator.Listener<Alternatives.Search> {
                     mayLackOwnHolds || hasOmittedPaths ? Update.Alternative.UNKNOWN : Update.Alternative.NONE;
             if (search.isExhaustive && update.alternative == Update.Alternative.NONE) {
                 update.neededDomain = update.overdueDomain;
-                neededDomainListener.accept(update, update.neededDomain);
+                neededDomainListener.accept(update, context.parent.topology().getOwner(update.neededDomain));
+            } else if (search.isExhaustive && context.parent.topology().isMember(update.overdueDomain)) {
+                // The next update tries every level of its exclusions.
+                FailureHistory.exhaustDeadline(update.flow, update.overdueDomain, nowNs);
+                context.schedule.invalidateFlow(update.flow);
             }
         }
     }

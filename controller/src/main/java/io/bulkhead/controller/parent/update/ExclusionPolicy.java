@@ -339,14 +339,16 @@ final class ExclusionPolicy {
 
     /** Returns {@code spec}, with the avoided domains of regions among its {@code exclude_domains}. */
     FlowSpec excludeMembers(FlowSpec spec) {
-        return avoidsMembers()
-                ? spec.toBuilder()
-                        .addAllExcludeDomains(getAvoidedLeaves().stream()
-                                .filter(topology::isMember)
-                                .mapToObj(topology::getLeafId)
-                                .toList())
-                        .build()
-                : spec;
+        return avoidsMembers() ? excludeMembers(spec, getAvoidedLeaves(), topology) : spec;
+    }
+
+    static FlowSpec excludeMembers(FlowSpec spec, BitSet leaves, BoundaryTopology topology) {
+        return spec.toBuilder()
+                .addAllExcludeDomains(leaves.stream()
+                        .filter(topology::isMember)
+                        .mapToObj(topology::getLeafId)
+                        .toList())
+                .build();
     }
 
     /** Returns the domain with the highest penalty if the flow needs each of the suspects, or -1. */

@@ -81,7 +81,12 @@ final class FailureHistory {
 
     /** Charges what the domain has left of one deadline. */
     static void exhaustDeadline(Flow flow, int domain, long nowNs) {
-        addPenalty(flow, domain, Math.max(1, DEADLINE_PENALTY - getPenalty(flow, domain)), true, nowNs);
+        exhaustAllowance(flow, domain, false, nowNs);
+    }
+
+    /** Charges what the domain has left of {@link #getAllowedPenalty}. */
+    static void exhaustAllowance(Flow flow, int domain, boolean isRegion, long nowNs) {
+        addPenalty(flow, domain, Math.max(1, getAllowedPenalty(isRegion) - getPenalty(flow, domain)), true, nowNs);
     }
 
     /** Charges the rest of the deadline, of which the last attempt has cost {@code penalty}. */

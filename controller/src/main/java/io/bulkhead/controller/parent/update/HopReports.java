@@ -26,20 +26,22 @@ public final class HopReports {
     /** A switch of {@code child} has not confirmed its hop. */
     public void onUnconfirmed(Route route, Child child, long nowNs) {
         int[] suspects = locateFault(route, child);
-        listUpdates(route).forEach(update -> restartUpdate(update, suspects, nowNs));
+        for (Update update : listUpdates(route)) {
+            FailureHistory.penalizeDomains(update.flow, suspects, nowNs);
+            updates.restartUpdate(update, nowNs);
+        }
     }
 
-    /** A domain of {@code region} has yet to apply its hop. An update waits for that only if its flow cannot avoid the domain. */
-    public void onLate(Route route, Child region, long nowNs) {
+    /** A domain of {@code region} has yet to apply its hop. The updates wait for that, while {@link UpdateTimeouts} seeks other paths. */
+    public void onLate(Route route, Child region) {
         int[] suspects = locateFault(route, region);
         for (Update update : listUpdates(route)) {
-            if (update.getPhase() != Update.Phase.PREPARING) {
-                continue;
-            }
-            if (update.waitsForLateDomains || Arrays.stream(suspects).allMatch(leaf -> needsDomain(update, leaf))) {
-                update.addLateHop(new Update.LateHop(route.label, region.number));
-            } else {
-                restartUpdate(update, suspects, nowNs);
+            if (update.getPhase() == Update.Phase.PREPARING) {
+                update.addLateHop(
+                        new Update.LateHop(route.label, region.number),
+                        Arrays.stream(suspects)
+                                .filter(leaf -> context.parent.topology().isMember(leaf) && !needsDomain(update, leaf))
+                                .toArray());
             }
         }
     }
@@ -65,11 +67,6 @@ public final class HopReports {
                 .map(path -> Objects.requireNonNull(FlowTask.of(path.flow).update))
                 .distinct()
                 .toList();
-    }
-
-    private void restartUpdate(Update update, int[] suspects, long nowNs) {
-        FailureHistory.penalizeDomains(update.flow, suspects, nowNs);
-        updates.restartUpdate(update, nowNs);
     }
 
     private boolean needsDomain(Update update, int leaf) {

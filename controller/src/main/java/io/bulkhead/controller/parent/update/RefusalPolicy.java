@@ -9,6 +9,8 @@ import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what the client of a flow without compliant paths is told. */
@@ -23,10 +25,14 @@ final class RefusalPolicy {
                     "the flow is pinned, and waits for the repair of a path; reoptimize it by name, or change it, to place it again")
             .build();
 
+    private record DeferredRefusal(Refusal refusal, long revision, long demandedNs) {}
+
     private final EngineContext context;
     private final Children children;
 
     private final SourceFlowLimits sourceLimits;
+
+    private final Map<Flow, DeferredRefusal> deferredRefusals = new LinkedHashMap<>();
 
     RefusalPolicy(EngineContext context) {
         this.context = context;
@@ -76,6 +82,33 @@ final class RefusalPolicy {
 
     void publishUnavailable(Flow flow, Child child, String problem) {
         recordRefusal(flow, createUnavailable(child, problem));
+    }
+
+    /**
+     * Publishes {@code refusal} only if the flow still lacks paths at the {@linkplain #getSilenceLimitNs limit}. A region gives
+     * its domains about half a deadline, so most of those that it names as late still complete the update.
+     */
+    void deferRefusal(Flow flow, Refusal refusal) {
+        long demandedNs = Math.min(FlowTask.of(flow).demandedNs, context.parent.getTimeNs());
+        deferredRefusals.put(flow, new DeferredRefusal(refusal, flow.getRevision(), demandedNs));
+    }
+
+    void publishDeferredRefusals() {
+        deferredRefusals.entrySet().removeIf(entry -> resolveDeferredRefusal(entry.getKey(), entry.getValue()));
+    }
+
+    /** Returns false if {@code deferred} is neither due nor obsolete. */
+    private boolean resolveDeferredRefusal(Flow flow, DeferredRefusal deferred) {
+        if (FlowTask.of(flow).demandedNs > deferred.demandedNs()
+                || flow.getRevision() != deferred.revision()
+                || flow.isDeleteRequested()) {
+            return true;
+        }
+        boolean isDue = context.parent.deadlines().getWaitNs(deferred.demandedNs()) > getSilenceLimitNs();
+        if (isDue) {
+            publishRefusal(flow, deferred.refusal());
+        }
+        return isDue;
     }
 
     /** Liars can take turns, or wait for their penalties to expire, so that no search ever fails. The retries go on. */

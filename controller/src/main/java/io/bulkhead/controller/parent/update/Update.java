@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
 import com.google.common.base.Preconditions;
+import com.google.common.primitives.Ints;
 import io.bulkhead.allocation.Negotiation;
 import io.bulkhead.controller.parent.allocation.RefusalWatch.Relief;
 import io.bulkhead.controller.parent.child.Child;
@@ -15,6 +16,7 @@ import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.match.PacketMatches;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -122,12 +124,12 @@ final class Update {
 
     Alternative alternative = Alternative.NOT_SOUGHT;
 
-    /** The transit child that has used up its deadline, or -1, and when the latest search around it began. */
+    /** The transit child, or the domain in a region, that has used up its deadline, or -1, and when the latest search around it began. */
     int overdueDomain = -1;
 
     long overdueSearchNs;
 
-    /** The overdue child without which the flow has been found to have no path, or -1. */
+    /** The overdue domain without which the flow has been found to have no path, or -1. */
     int neededDomain = -1;
 
     /** The leaf numbers of the domains that have ended its latest hold in a region, by that region's word. */
@@ -151,6 +153,11 @@ final class Update {
 
     /** The hops that regions have acknowledged, and reported as late. */
     private List<LateHop> lateHops = List.of();
+
+    /** The leaf numbers of those hops' domains that the flow may be able to avoid. Paths around the first {@link #searchedMemberCount} have been sought. */
+    private int[] lateMembers = IntArrays.EMPTY_ARRAY;
+
+    private int searchedMemberCount;
 
     private long phaseStartNs;
 
@@ -241,9 +248,27 @@ final class Update {
         return hopRound == null ? demand.findOutstandingDomain(predicate) : hopRound.findOutstanding(predicate);
     }
 
-    void addLateHop(LateHop hop) {
+    void addLateHop(LateHop hop, int[] members) {
         removeLateHop(hop);
         lateHops = Stream.concat(lateHops.stream(), Stream.of(hop)).toList();
+        lateMembers =
+                Arrays.stream(Ints.concat(lateMembers, members)).distinct().toArray();
+    }
+
+    /** Returns whether {@code child} is a region that has been told to wait for one of its domains, or has named it as late. */
+    boolean awaitsLateMember(Child child) {
+        return child.isRegion
+                && (isNegotiating()
+                        ? waitsForLateDomains
+                        : lateHops.stream().anyMatch(hop -> hop.region() == child.number));
+    }
+
+    boolean hasUnsearchedMember() {
+        return !lateHops.isEmpty() && searchedMemberCount < lateMembers.length;
+    }
+
+    int takeUnsearchedMember() {
+        return lateMembers[searchedMemberCount++];
     }
 
     /** Returns whether it has awaited {@code hop}. */

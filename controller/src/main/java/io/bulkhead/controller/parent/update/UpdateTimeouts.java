@@ -1,10 +1,12 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.RouteLeaves;
 import io.bulkhead.controller.parent.update.Update.Alternative;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Refusal;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.BitSet;
 import java.util.List;
@@ -71,11 +73,14 @@ final class UpdateTimeouts {
     void expireUpdates(long nowNs) {
         List<Update> delayed = findDelayedUpdates(nowNs);
         alternatives.expireRounds(nowNs);
+        refusals.publishDeferredRefusals();
+        ActiveUpdates.filterUpdates(delayed, this::hasOverdueMember)
+                .forEach(update -> alternatives.beginExhaustiveSearch(update, update.takeUnsearchedMember(), nowNs));
         ActiveUpdates.filterUpdates(delayed, update -> update.alternative == Alternative.NOT_SOUGHT)
                 .forEach(update -> seekAlternative(update, nowNs));
         for (Update update : ActiveUpdates.filterUpdates(delayed, candidate -> findLateDomain(candidate, nowNs) >= 0)) {
             int domain = findLateDomain(update, nowNs);
-            if (update.getPhase() != Update.Phase.VERIFYING) {
+            if (update.getPhase() != Update.Phase.VERIFYING && !update.awaitsLateMember(children.getChild(domain))) {
                 updates.markIfIdle(update, domain, FailureHistory.DEADLINE_PENALTY, nowNs);
             }
             if (update.flow.hasEndpointIn(domain)) {
@@ -104,22 +109,37 @@ final class UpdateTimeouts {
         }
     }
 
+    /** A region's domain is treated as an overdue transit child is, once the region has named it as late. */
+    private boolean hasOverdueMember(Update update) {
+        return update.hasUnsearchedMember()
+                && update.alternative != Alternative.SOUGHT
+                && update.getMaxPenalty() + updates.convertToPenalty(getRoundWaitNs(update))
+                        >= Alternatives.LATE_REGION_PENALTY;
+    }
+
     /**
      * The update goes on until paths without {@code domain} are found, and those are sought once in each deadline. While there are none,
      * the flow shows as refused, and the domain has the timeout of an endpoint's.
      */
     private void handleOverdueTransit(Update update, int domain, long nowNs) {
-        boolean isNeeded = update.neededDomain == domain || update.exclusions.needsChild(domain);
+        boolean isNeeded = (update.neededDomain >= 0 && topology.getOwner(update.neededDomain) == domain)
+                || update.exclusions.needsChild(domain);
         boolean isSearched = update.overdueDomain == domain;
-        if (update.revision != update.flow.getRevision()
+        boolean hasExpired = update.revision != update.flow.getRevision()
                 || getEndpointWaitNs(update, domain) > context.settings.endpointTimeoutNs()
-                || (isNeeded
-                        ? mayBlockOtherFlow(update, domain)
-                        : isSearched && update.alternative == Alternative.UNKNOWN)) {
-            if (hasSecondDeadline(update, domain) && update.getPenalty(domain) >= FailureHistory.LAST_RESORT_PENALTY) {
+                || (!isNeeded && isSearched && update.alternative == Alternative.UNKNOWN);
+        if (hasExpired || (isNeeded && mayBlockOtherFlow(update, domain))) {
+            if (hasExpired) {
+                if (hasSecondDeadline(update, domain)
+                        && update.getPenalty(domain) >= FailureHistory.LAST_RESORT_PENALTY) {
+                    FailureHistory.penalizeDomain(update.flow, domain, nowNs);
+                }
                 FailureHistory.penalizeDomain(update.flow, domain, nowNs);
+            } else {
+                // The domain may have been about to answer, so no number of these excludes it.
+                FailureHistory.exhaustAllowance(update.flow, domain, topology.isRegion(domain), nowNs);
             }
-            penalizeDomain(update, domain, "does not answer in time", nowNs);
+            updates.restartUpdate(update, nowNs);
             // Without a pause, since the next attempt avoids the domain.
             context.schedule.invalidateFlow(update.flow);
             return;
@@ -137,8 +157,13 @@ final class UpdateTimeouts {
 
     private void publishOverdueTransit(Update update, int domain) {
         if (update.revision == update.flow.getRevision()) {
-            refusals.publishRefusal(
-                    update.flow, RefusalPolicy.createUnavailable(children.getChild(domain), "does not answer in time"));
+            Child child = children.getChild(domain);
+            Refusal refusal = RefusalPolicy.createUnavailable(child, "does not answer in time");
+            if (child.isRegion) {
+                refusals.deferRefusal(update.flow, refusal);
+            } else {
+                refusals.publishRefusal(update.flow, refusal);
+            }
             context.window.releaseSlot(update.task);
         }
     }

@@ -8,7 +8,8 @@
  * and a long path until it has drained.
  *
  * <p>A transit domain's deadline starts a search for other paths, and only their existence ends the update. Otherwise the
- * flow shows as refused, and the update goes on until another flow may lack what it holds.
+ * flow shows as refused, and the update goes on until another flow may lack what it holds. A domain that its region names as
+ * late is treated in the same way.
  *
  * <p>A failed route whose source domain has no controllers keeps its hops, and forwards again after a repair. It fails
  * only once a search lacks capacity while it is still broken. One log entry commits both directions of a bidirectional
