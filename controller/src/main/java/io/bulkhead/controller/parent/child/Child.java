@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent.child;
 
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
@@ -63,7 +65,9 @@ public final class Child {
     private long sessionLostNs;
     private long helloDeadlineNs = Long.MIN_VALUE;
     private long lastFlowStatusNs;
-    private long shortageNs = Long.MIN_VALUE;
+    /** By rank. */
+    private final long[] shortageTimesNs = LongStream.generate(() -> Long.MIN_VALUE).limit(Ranks.FIRST_BACKGROUND).toArray();
+
     private long maxHeapBytes;
     private long activationDelayNs;
     private long activationDelayedNs;
@@ -175,11 +179,14 @@ public final class Child {
 
     /** A demand of {@code rank} has been refused for capacity in this child, or at its exits. Retries had been refused before. */
     public void recordShortage(int rank, long nowNs) {
-        shortageNs = rank < Ranks.FIRST_BACKGROUND ? nowNs : shortageNs;
+        if (rank < Ranks.FIRST_BACKGROUND) {
+            shortageTimesNs[rank] = nowNs;
+        }
     }
 
-    public boolean hasShortageSince(long sinceNs) {
-        return shortageNs >= sinceNs;
+    /** Counts only the demands that were no more urgent than {@code minRank}. */
+    public boolean hasShortageSince(long sinceNs, int minRank) {
+        return Arrays.stream(shortageTimesNs).skip(minRank).anyMatch(timeNs -> timeNs >= sinceNs);
     }
 
     /** Returns how many flows may start in the child, by the heap that its last Hello named. */

@@ -112,6 +112,9 @@ final class Update {
     /** A probe must have crossed each new route since this time. */
     long minProofNs;
 
+    /** Until then, a more urgent flow can displace its holds. */
+    long grantedNs = Long.MAX_VALUE;
+
     /** Of its latest negotiation. */
     Negotiation.@Nullable Options options;
 
@@ -224,6 +227,7 @@ final class Update {
     void enterPhase(Phase next, long nowNs) {
         Preconditions.checkState(phase.canPrecede(next), "an update cannot change from %s to %s", phase, next);
         phase = next;
+        grantedNs = Math.min(grantedNs, nowNs);
         alternative = alternative == Alternative.UNKNOWN ? Alternative.NOT_SOUGHT : alternative;
         phaseStartNs = nowNs;
         hopRound = null;

@@ -172,8 +172,10 @@ final class UpdateTimeouts {
     private boolean mayBlockOtherFlow(Update update, int lateDomain) {
         Flow flow = update.flow;
         return update.getDomains().stream()
-                        .anyMatch(domain -> domain != lateDomain
-                                && children.getChild(domain).hasShortageSince(update.startNs))
+                        .filter(domain -> domain != lateDomain)
+                        .mapToObj(children::getChild)
+                        .anyMatch(child -> child.hasShortageSince(update.startNs, update.demand.getRank())
+                                || child.hasShortageSince(update.grantedNs, 0))
                 || (flow.getGroup() != null
                         && flow.getGroup().getMembers().stream()
                                 .anyMatch(member -> !member.equals(flow) && !member.isCompliant()));
