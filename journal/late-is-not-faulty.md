@@ -23,15 +23,19 @@ The first rule replaced `hasTotalLimit`, which let only the retry of a refused f
 A region gives a domain 500 ms for a Reserve and 600 ms for a hop, so that it can answer within the parent's deadline. No flow through a slower domain was ever installed.
 Waiting longer would stall the region's acknowledgements, which are in order, for all flows. So both timeouts stay, and the flows that need the domain get a second way:
 
-- After a negotiation has failed without a dropped domain, the flow shows as refused, and negotiates once more with `waits_for_late_domains`. A domain that is not idle then has 2 s.
-- The region acknowledges a hop that waits in a backlog, reports its route as late, and later as confirmed. An update waits for that if the domain has an endpoint of its flow, or cannot be avoided.
+- After a negotiation has failed without a dropped domain, the flow negotiates once more with `waits_for_late_domains`. A domain that is not idle then has 2 s, and no tier takes a region that waits for idle.
+- The region acknowledges a hop that waits in a backlog, reports its route as late, and later as confirmed. An outer region passes both reports on.
+  The update waits, and after three quarters of a deadline a search around that domain starts, as for an overdue child. At first the report cancelled the update, and a hop of 0.8 s then cost 3.3 s instead of 1.3 s.
+- Such a flow shows as refused 1.5 s after it lost its path, and no longer when the region first drops the domain. A later time is impossible: until it answers, a slow region
+  sends the same messages as one that stalls, whose flows must be told within 2 s.
 
-A domain of a region still completes nothing if a round takes it over 2 s, or a hop over 3 s. With four tiers, a late hop of an inner region counts as unconfirmed.
+A domain of a region still completes nothing if a round takes it over 2 s, or a hop over 3 s.
 
 ## What keeps a liar contained
 
 - **An overdue update yields.** It is cancelled, as before, once a flow has been refused for capacity in one of its other domains since it began, or while a member of its diversity group lacks paths.
-  Refusals of retries do not count: in a full network there is always one.
+  Refusals of retries do not count: in a full network there is always one. Before the grant, nor do those of more urgent flows, which displace a hold by themselves.
+  However often it yields, that excludes no domain.
 - **An incomplete search cancels.** If the search may have lacked the update's own holds, or has omitted a slow domain, a link or a region's member, the update ends as before. The next one tries
   every level of `ExclusionPolicy`, which proves whether the flow needs the domain.
 - **A wait on a domain's word happens once.** It stays in the flow's history if that domain ends the update.

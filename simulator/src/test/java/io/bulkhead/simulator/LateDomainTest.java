@@ -192,6 +192,23 @@ class LateDomainTest {
                 .isLessThan(DEADLINE_MS / 2);
     }
 
+    /** Each round of the region takes 1.4 s. Until 6 s after the cut, a flow is refused for capacity at a every 500 ms. */
+    @Test
+    void retryThroughALateRegionOutlastsRefusalsOfOtherFlows() {
+        ChainFixture fixture = createRegionFixture("100/50 a f");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+        delayMessages(fixture, "east", 350);
+        fixture.runForMs(5_000);
+        fixture.cutLink("a-b");
+        for (int count = 0; count < 12; count++) {
+            fixture.putFlow(fixture.createFlow("a", "f"), 500);
+        }
+
+        delayMessages(fixture, "east", 0);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(flow))).isLessThan(3 * DEADLINE_MS / 2);
+    }
+
     @Test
     void overdueAttemptEndsOnceAnotherPathExists() {
         ChainFixture fixture = new ChainFixture("100 a b e", "900 a x e", "2000 p q r");

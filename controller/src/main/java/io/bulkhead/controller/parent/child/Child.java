@@ -1,7 +1,5 @@
 package io.bulkhead.controller.parent.child;
 
-import java.util.Arrays;
-import java.util.stream.LongStream;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
@@ -14,8 +12,10 @@ import io.bulkhead.protocol.TrustState;
 import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.Ranks;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One domain or region below this parent, across its sessions. */
@@ -66,7 +66,9 @@ public final class Child {
     private long helloDeadlineNs = Long.MIN_VALUE;
     private long lastFlowStatusNs;
     /** By rank. */
-    private final long[] shortageTimesNs = LongStream.generate(() -> Long.MIN_VALUE).limit(Ranks.FIRST_BACKGROUND).toArray();
+    private final long[] shortageTimesNs = LongStream.generate(() -> Long.MIN_VALUE)
+            .limit(Ranks.FIRST_BACKGROUND)
+            .toArray();
 
     private long maxHeapBytes;
     private long activationDelayNs;
