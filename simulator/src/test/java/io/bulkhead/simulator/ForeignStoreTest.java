@@ -36,8 +36,16 @@ class ForeignStoreTest {
 
     @ParameterizedTest
     @CsvSource({
-        "a, false, true", "b, false, true", "c, false, true", "b, false, false",
-        "a, true, true", "b, true, true", "c, true, true", "d, true, true"
+        "a, false, true",
+        "b, false, true",
+        "c, false, true",
+        "b, false, false",
+        "a, true, true",
+        "b, true, true",
+        "c, true, true",
+        "d, true, true",
+        "b, true, false",
+        "c, true, false"
     })
     void domainWithAnotherKeyKeepsEveryPath(String domainId, boolean hasRegions, boolean restoresGroups) {
         ChainFixture chain = new ChainFixture(

@@ -54,6 +54,8 @@ final class InheritedRoutes implements RouteTable.Listener {
     /** As in the latest Hello. A child may have an unknown hop at such a port. */
     private List<Integer> unreadPorts = List.of();
 
+    private Runnable renameListener = () -> {};
+
     InheritedRoutes(RegionContext context, StoreContents store, RegionLegs legs, UpwardReport report) {
         this.context = context;
         this.legs = legs;
@@ -85,6 +87,11 @@ final class InheritedRoutes implements RouteTable.Listener {
         }
     }
 
+    /** {@code listener} hears of each route whose leg IDs, as the parent knows them, have changed. */
+    void setRenameListener(Runnable listener) {
+        renameListener = listener;
+    }
+
     int getCount() {
         return entries.size();
     }
@@ -112,6 +119,7 @@ final class InheritedRoutes implements RouteTable.Listener {
             legs.acquireLegs(routeLegs);
             legs.releaseLegs(entry.legs());
             logRoute(route);
+            renameListener.run();
         }
     }
 

@@ -129,6 +129,7 @@ public final class Region implements Uplink.Child {
         for (ByteString value : store.getTable(LogBatch.PARENT_TERM_TABLE).values()) {
             uplink.restoreRecord(LogBatch.parseValue(UplinkRecord.parser(), value));
         }
+        routes.setRenameListener(() -> uplink.markStateLost("a child has renamed a leg"));
         childReports.addListener(this::onChildReport);
         context.engine().recovery.setProgressListener(this::adoptRoutes);
     }
@@ -322,10 +323,11 @@ public final class Region implements Uplink.Child {
         hello.setReport(report.takeReport(nowNs));
     }
 
-    /** Returns their number. */
+    /** Returns their number, which also falls when their switches are fenced. */
     private int addUnreadElements(Hello.Builder hello) {
         context.engine().recovery.describeUnread(hello);
-        return hello.getUnreadPortsCount() + hello.getUnreadEndpointsCount();
+        return (hello.getUnreadPortsCount() + hello.getUnreadEndpointsCount())
+                * (hello.getAreUnreadSwitchesFenced() ? 1 : 2);
     }
 
     @Override
