@@ -8,11 +8,14 @@ import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.FlowHealth.Cause;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Wire;
+import io.bulkhead.softswitch.pipeline.Frame;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,14 +23,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Switches that drop packets although their tables and their links' counters are right. */
 class LegLossTest {
+    private static final int LABELLED_PORT_OFFSET = 40;
+
     /** Replaces one data packet in {@code packetCount} by a frame that the next switch counts and then drops. */
     private static void dropInsideNextSwitch(ChainFixture fixture, String link, int packetCount) {
-        Wire lossy = fixture.getWire(link);
         AtomicInteger sentCount = new AtomicInteger();
+        dropInsideNextSwitch(fixture, link, frame -> sentCount.incrementAndGet() % packetCount == 0);
+    }
+
+    private static void dropInsideNextSwitch(ChainFixture fixture, String link, Predicate<Frame> isSelected) {
+        Wire lossy = fixture.getWire(link);
         fixture.fabric.setFrameFilter((wire, frame) -> {
-            boolean isDropped = wire.equals(lossy)
-                    && !ChainFixture.isProbe(frame)
-                    && sentCount.incrementAndGet() % packetCount == 0;
+            boolean isDropped = wire.equals(lossy) && !ChainFixture.isProbe(frame) && isSelected.test(frame);
             if (isDropped) {
                 fixture.fabric.injectFrame(wire, new byte[frame.getLength()]);
             }
@@ -65,6 +72,48 @@ class LegLossTest {
         fixture.runForMs(90_000);
         assertThat(getCause(fixture, flow)).isEqualTo(Cause.NONE);
         assertThat(listAlarmKinds(fixture)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a, a, 1, 30000",
+        "e, a, 1, 30000",
+        "e, e, 1, 30000",
+        "a, a, 100, 90000",
+        "e, a, 100, 90000",
+        "e, e, 100, 90000"
+    })
+    void lossShowsBeforeItsProof(String destination, String lossyDomain, int packetCount, int deadlineMs) {
+        ChainFixture fixture = new ChainFixture("200 a e");
+        FlowSpec flow = fixture.startFlow("a", destination);
+        fixture.runForMs(36_000);
+
+        dropInsideNextSwitch(fixture, lossyDomain, packetCount);
+        fixture.runForMs(deadlineMs);
+        assertThat(getCause(fixture, flow)).isIn(Cause.FRAMES_DROPPED, Cause.PACKET_LOSS);
+
+        fixture.fabric.setFrameFilter((wire, frame) -> true);
+        fixture.runForMs(90_000);
+        assertThat(getCause(fixture, flow)).isEqualTo(Cause.NONE);
+    }
+
+    /** The slow flow has 0.1% of its destination's packets. With the source a, it shares the fast one's route. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "e"})
+    void totalLossOfASlowFlowShowsBesideAFastOne(String source) {
+        ChainFixture fixture = new ChainFixture("200 a e");
+        FlowSpec fast = fixture.putFlow(fixture.createFlow("a", "e").setBandwidthKbps(1_000), 500);
+        FlowSpec slow = fixture.putFlow(fixture.createFlow(source, "e"), 500);
+        fixture.repeatTask(1, () -> fixture.fabric.sendPacket(FlowKey.of(fast), (wires, outcome) -> {}));
+        fixture.repeatTask(1_000, () -> fixture.fabric.sendPacket(FlowKey.of(slow), (wires, outcome) -> {}));
+
+        dropInsideNextSwitch(
+                fixture,
+                "e",
+                frame -> ByteBuffer.wrap(frame.toByteArray()).getShort(LABELLED_PORT_OFFSET) == slow.getPort());
+        fixture.runForMs(120_000);
+
+        assertThat(getCause(fixture, slow)).isEqualTo(Cause.FRAMES_DROPPED);
     }
 
     @ParameterizedTest

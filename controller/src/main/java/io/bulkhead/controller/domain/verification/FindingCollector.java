@@ -129,8 +129,7 @@ final class FindingCollector {
                 || context.forwardingVerifier.forwardsNothing(leg.getStartSwitch());
         int excessUs = context.linkVerifier.sumExcessLatencyUs(leg);
         boolean lacksTokens = false;
-        FlowHealth.Cause portCause =
-                verdict == null || verdict.isProven() ? FlowHealth.Cause.NONE : FlowHealth.Cause.FRAMES_DROPPED;
+        FlowHealth.Cause portCause = FlowHealth.Cause.NONE;
         for (int index = 0; index < leg.getLinkCount(); index++) {
             LinkDirection direction = context.linkVerifier.getDirection(leg.getLink(index));
             lacksRules |= context.switchFindings.isLosingRules(direction.toSwitch);
@@ -140,6 +139,10 @@ final class FindingCollector {
             // Once the rounds have proved the loss, the flows are known to be down.
             lacksTokens |= direction.heartbeat.isMissing() && !direction.deliversNothing() && !direction.loss.isLossy();
             portCause = PortCauses.selectWorse(portCause, direction.findPortCause());
+        }
+        // A proven loss explains a doubt.
+        if (verdict != null && !isLossy) {
+            portCause = PortCauses.selectWorse(portCause, FlowHealth.Cause.FRAMES_DROPPED);
         }
         FlowHealth.Cause cause;
         if (isLossy || deliversNothing) {

@@ -110,7 +110,14 @@ public final class LegCounters {
             round = null;
         }
         context.linkVerifier.lossyLegs.expireVerdicts(context.legs, nowNs);
-        if (!wasRead || balances.hasSuspects() || sinks.values().stream().anyMatch(sink -> sink.loss.isSuspect())) {
+        nextRoundNs += sinks.values().stream()
+                .mapToLong(sink -> sink.trend.getJitterNs())
+                .filter(jitterNs -> jitterNs > 0)
+                .findFirst()
+                .orElse(0);
+        if (!wasRead
+                || balances.hasSuspects()
+                || sinks.values().stream().anyMatch(sink -> sink.loss.isSuspect() || sink.trend.isSuspect())) {
             round = startRound(nowNs);
         }
     }
@@ -242,9 +249,12 @@ public final class LegCounters {
     private boolean reviewVerdict(LegSink sink, long nowNs) {
         LossyLegs verdicts = context.linkVerifier.lossyLegs;
         sink.loss.expireHoldDown(nowNs);
+        sink.doubtfulLegs.forEach(verdicts::removeDoubt);
+        sink.doubtfulLegs = sink.loss.isLossy() ? List.of() : sink.listDoubtfulLegs();
         if (!sink.loss.isLossy()) {
             sink.suspectLegs.forEach(verdicts::removeVerdict);
             sink.suspectLegs = List.of();
+            sink.doubtfulLegs.forEach(leg -> verdicts.addVerdict(leg, false, nowNs));
         } else if (sink.suspectLegs.isEmpty()) {
             // Nothing else verifies a disconnected switch, so it is the likely cause.
             List<Leg> unverifiedLegs = sink.listActiveLegs().stream()

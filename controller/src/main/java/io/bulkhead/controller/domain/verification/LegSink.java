@@ -3,8 +3,10 @@ package io.bulkhead.controller.domain.verification;
 import io.bulkhead.openflow.RuleId;
 import io.bulkhead.routing.Leg;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * An access port or a route's exit counter, with the meters at the starts of the legs that end there. Only a meter that two
@@ -17,6 +19,11 @@ final class LegSink {
 
     final LinkLossDetector loss = new LinkLossDetector();
 
+    final DeficitTrend trend = new DeficitTrend();
+
+    /** The latest result of {@link #listDoubtfulLegs}. */
+    List<Leg> doubtfulLegs = List.of();
+
     /** The legs that the present verdict is about. */
     List<Leg> suspectLegs = List.of();
 
@@ -26,6 +33,11 @@ final class LegSink {
     private Map<RuleId, Sender> senders = Map.of();
     private Map<RuleId, Sender> nextSenders = new LinkedHashMap<>();
     private final Map<Leg, Long> latestCountsByLeg = new LinkedHashMap<>();
+
+    /** Those that have carried packets during the present series of the {@link #trend}. */
+    private final Set<Leg> seriesLegs = new LinkedHashSet<>();
+
+    private long previousRequestNs;
     private long sentCount;
     private long receivedCount;
     private long latestReceivedCount;
@@ -48,6 +60,8 @@ final class LegSink {
     /** Ends a round, with the sink's own counter. Returns false if it has no sender. */
     boolean addReading(long reading, long requestNs, long replyNs) {
         latestCountsByLeg.clear();
+        long previousSentCount = sentCount;
+        boolean isComparable = haveSameSenders() && previousReading != NO_COUNT && reading >= previousReading;
         nextSenders.forEach((id, sender) -> {
             Sender previous = senders.get(id);
             if (previous != null && previous.packetCount != NO_COUNT) {
@@ -69,9 +83,38 @@ final class LegSink {
         if (reading != NO_COUNT) {
             loss.addSample(sentCount, receivedCount, requestNs, replyNs, false);
         }
+        if (!isComparable) {
+            trend.discardSeries();
+        }
+        if (!isComparable
+                || !trend.addInterval(
+                        sentCount - previousSentCount, latestReceivedCount, requestNs - previousRequestNs)) {
+            seriesLegs.clear();
+        } else {
+            seriesLegs.addAll(listActiveLegs());
+        }
+        previousRequestNs = requestNs;
         previousReading = reading;
         probeCount = 0;
         return !senders.isEmpty();
+    }
+
+    /** Returns whether the senders' counts cover the whole interval. Packets that a cut has lost thus end a trend. */
+    private boolean haveSameSenders() {
+        return !senders.isEmpty()
+                && senders.size() == nextSenders.size()
+                && nextSenders.entrySet().stream().allMatch(next -> {
+                    Sender previous = senders.get(next.getKey());
+                    return previous != null
+                            && previous.leg.getId() == next.getValue().leg.getId()
+                            && previous.packetCount != NO_COUNT
+                            && previous.packetCount <= next.getValue().packetCount;
+                });
+    }
+
+    /** Any sender during a {@link #trend} may have the loss, since a fast route may contain a slow flow. */
+    List<Leg> listDoubtfulLegs() {
+        return trend.showsLoss() ? List.copyOf(seriesLegs) : List.of();
     }
 
     /** Returns the legs that have carried packets since the previous reading. */

@@ -15,8 +15,8 @@
  *       receiver a barrier whose reply precedes it. The time between is a lower bound on the link's latency, whatever
  *       the control channels do.
  *   <li>Loss is proved by comparing the packets that arrived in an interval with those sent in a shorter one, so
- *       counters may lag. A leg's loss counts as a share of all packets at its end, so a slow flow beside fast ones is
- *       found late.
+ *       counters may lag. A leg's loss counts as a share of all packets at its end, so a small share is proved late or
+ *       never. A deficit that outgrows the counters' measured skew degrades the flows before that, and moves none.
  *   <li>The bandwidth towards an access port counts half of each route but the widest, since a domain cannot tell a
  *       standby from an active path.
  * </ul>
