@@ -156,6 +156,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The switches of {{ $labels.group }} accept any certificate of the network as their controller. Run 'bulkhead upgrade', and copy the files that it names."
+      # Covers the alarms that have no rule of their own, such as those of ports and of the audit log.
+      - alert: BulkheadAlarmUnacknowledged
+        expr: max(bulkhead_alarms_unacknowledged) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "An alarm is unacknowledged. 'bulkhead alarm list' shows which."
+      - alert: BulkheadTokenExpiring
+        expr: max(bulkhead_gateway_tokens_expiring) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A token expires soon. 'bulkhead token list' shows which; revoke it once its clients have another."
       - alert: BulkheadCertificateExpiring
         expr: bulkhead_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

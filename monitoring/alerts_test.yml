@@ -166,3 +166,24 @@ tests:
           - exp_labels: {severity: warning, instance: g2}
             exp_annotations:
               summary: g2 cannot export records or store availability. 'bulkhead alarm list' has the cause.
+  - name: an unacknowledged alarm and an expiring token alert once for all processes
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_alarms_unacknowledged{instance="a"}', values: 2+0x10}
+      - {series: 'bulkhead_alarms_unacknowledged{instance="b"}', values: 2+0x10}
+      - {series: 'bulkhead_gateway_tokens_expiring{instance="g"}', values: 0 1}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: BulkheadAlarmUnacknowledged}
+      - eval_time: 6m
+        alertname: BulkheadAlarmUnacknowledged
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: An alarm is unacknowledged. 'bulkhead alarm list' shows which.
+      - {eval_time: 0m, alertname: BulkheadTokenExpiring}
+      - eval_time: 1m
+        alertname: BulkheadTokenExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A token expires soon. 'bulkhead token list' shows which; revoke it once its clients have another.

@@ -83,6 +83,22 @@ class AccessApiTest extends GatewayTestBase {
     }
 
     @Test
+    void countsATokenThatExpiresSoon() throws Exception {
+        String secret = cluster.createToken("alice", "viewer");
+        int laterIndex = cluster.startGateway(Clock.offset(Clock.systemUTC(), Duration.ofDays(80)), TIMEOUT);
+        assertThat(cluster.sendRequest(laterIndex, secret, "GET", "/v1/flows", "")
+                        .raw()
+                        .statusCode())
+                .isEqualTo(200);
+
+        assertThat(cluster.send("GET", "/metrics", "").raw().body()).contains("bulkhead_gateway_tokens_expiring 0");
+        assertThat(cluster.sendRequest(laterIndex, "", "GET", "/metrics", "")
+                        .raw()
+                        .body())
+                .containsPattern("bulkhead_gateway_tokens_expiring [1-9]");
+    }
+
+    @Test
     void rejectsExpiredToken() throws Exception {
         String secret = cluster.createToken("alice", "viewer");
         int laterIndex = cluster.startGateway(Clock.offset(Clock.systemUTC(), Duration.ofDays(91)), TIMEOUT);

@@ -17,9 +17,12 @@ class ParentMetricsTest {
         fixture.simulation.fabric().setLinkCut(boundaryLinkId, true, 1);
         fixture.runForMs(1_000);
         assertThat(fixture.getParentMetric(DOWN_LINKS)).isEqualTo(1);
+        fixture.runForMs(2_000);
+        assertThat(fixture.getParentMetric("bulkhead_alarms_unacknowledged")).isEqualTo(1);
 
         fixture.simulation.fabric().setLinkCut(boundaryLinkId, false, 1);
         fixture.runForMs(5_000);
         assertThat(fixture.getParentMetric(DOWN_LINKS)).isZero();
+        assertThat(fixture.getParentMetric("bulkhead_alarms_unacknowledged")).isZero();
     }
 }

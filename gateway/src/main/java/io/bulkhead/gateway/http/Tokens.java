@@ -94,6 +94,17 @@ public final class Tokens {
         return current.getSuspended() ? State.SUSPENDED : State.ACTIVE;
     }
 
+    /** Counts the active tokens in the last sixth of their lifetime, which is 15 days by default. Returns 0 before the parent has answered. */
+    public long countExpiringTokens() {
+        return parent.getTokenSet() == null
+                ? 0
+                : listTokens().stream()
+                        .filter(token -> token.getExpiresAtMs() != 0 && getState(token) == State.ACTIVE)
+                        .filter(token -> 6 * (token.getExpiresAtMs() - clock.millis())
+                                < token.getExpiresAtMs() - token.getCreatedAtMs())
+                        .count();
+    }
+
     /** Returns the gateways whose registration would end the suspension of {@code token}. */
     List<String> listAwaitedGateways(TokenRecord token) {
         return awaitingNames.contains(token.getName())

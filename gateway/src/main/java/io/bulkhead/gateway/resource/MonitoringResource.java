@@ -5,6 +5,7 @@ import io.bulkhead.gateway.alarm.FlowConditions;
 import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.ProblemException;
+import io.bulkhead.gateway.http.Tokens;
 import io.bulkhead.gateway.parent.FlowHealths;
 import io.bulkhead.gateway.parent.FlowMirror;
 import io.bulkhead.gateway.parent.ParentLink;
@@ -51,6 +52,7 @@ public final class MonitoringResource {
             EventStreams events,
             Supplier<List<Alarm>> flowConditions,
             Supplier<List<Alarm>> faults,
+            Tokens tokens,
             Credentials credentials,
             PrometheusRegistry registry,
             boolean publicMetrics) {
@@ -92,6 +94,8 @@ public final class MonitoringResource {
                 "bulkhead_gateway_faults",
                 "Exports and availability records that fail on this gateway",
                 () -> faults.get().size());
+        addGauge("bulkhead_gateway_tokens_expiring", "Active tokens in the last sixth of their lifetime", () ->
+                (double) tokens.countExpiringTokens());
     }
 
     private void addFlowGauge(String name, String kind, Supplier<List<Alarm>> conditionSupplier) {

@@ -168,6 +168,11 @@ public final class AccessServices {
                 .toList();
     }
 
+    /** Leaves out the alarms of drained elements. */
+    public long countUnacknowledgedAlarms() {
+        return alarms.countUnacknowledgedAlarms();
+    }
+
     public TokenSet getTokenSet() {
         return tokens.getTokenSet();
     }

@@ -187,6 +187,12 @@ final class AlarmLog {
         return !activeAlarms.isEmpty();
     }
 
+    long countUnacknowledgedAlarms() {
+        return activeAlarms.values().stream()
+                .filter(alarm -> alarm.getAcknowledgedBy().isEmpty() && !alarm.getDrained())
+                .count();
+    }
+
     boolean hasActiveAlarm(Alarm condition) {
         return activeAlarms.containsKey(new Condition(condition.getKind(), condition.getSubject()));
     }
