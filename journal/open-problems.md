@@ -131,7 +131,6 @@ Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows w
 - `false-ack` and `stall` are about 0.3 s slower with plans, and `fiber-cut-rolling` sometimes much slower. The cause is not known.
 - `lab judge --outside` leaves out every flow that ever enters the domain, so it does not time the flows that a plan moves through it.
 - All plans of the reference network take at least 45 s, against the 20 s asked. The Spin model has no second activation.
-- Plans' probes share one meter for each port. A flood delays them; it is untested whether their repeats get through.
 - With three tiers, a selective blackhole's transit flows are moved or refused after 2.3 to 2.7 s at p99. With true costs and few busy routes, some stay for over 7 s in the simulator.
 - A request for a flow that ends in a stalling domain stays pending for the endpoint timeout of 3 s.
 - In one run, an honest parent leader was deposed while the former leader of a region with `churn` still sent its backlog.

@@ -13,6 +13,36 @@ A model-made review listed the defaults that hide a fault. These are the ones of
 | The audit log dropped its oldest entries silently | An alarm once half is in no archive, and `audit --archive` | Counting any read as an export; refusing changes when it is full, which would stop the control of the grid. |
 | Nothing checked the clock after a restore | `restore` refuses a time before the backup's | A clock between the backup and the loss cannot be noticed there. |
 
+## Defaults that the manual only warned of
+
+A second model-made review listed 18. These are fixed:
+
+| Default | Now |
+| --- | --- |
+| A reply direction reached every TCP port | [It opens no connection.](bugs/bug-reply-direction-opens-connections.md) |
+| An access port had no queues | [It has those of a link.](bugs/bug-access-port-has-no-queues.md) |
+| IP with a priority tag was dropped | [It counts as untagged.](bugs/bug-priority-tag-drops-ip.md) |
+| A reboot removed a switch's setup | [systemd repeats it.](bugs/bug-switch-setup-lost-at-reboot.md) |
+| `switch check` accepted the same socket buffers for any port | It derives them from the fastest port, up to 1 GiB. |
+| A restore installed deleted flows again | [They are withheld.](withheld-flows.md) |
+| A snapshot revived a revoked token of `config.json` | [It is suspended.](bugs/bug-snapshot-revives-token.md) |
+| No alert covered tokens' expiry, the audit log, ports, or links that admit 100% after an upgrade | `BulkheadTokenExpiring`, and `BulkheadAlarmUnacknowledged` for every alarm. An expiry stays, since it bounds a leak. |
+
+These stay:
+
+| Default | Why it hides nothing, or cannot change |
+| --- | --- |
+| A device that is not in `hosts` gets no ARP reply | OpenFlow 1.3 cannot copy a field into a reply. A controller could, but then forwarding would need one. Such a device is not in the network that the flow was checked against, and the flow's other devices are served. |
+| A stream matches one `pcp` and one tag | The tag does not cross the network, and the last switch writes the requested one. A wider match would deliver other bytes than were sent. A retagged frame is another stream's, and a stream without frames is no fault. |
+| `allow_fragments` is off | The flow shows `fragments_dropped`. Turning it on would [open every port](bugs/bug-fragments-lost-while-ok.md). |
+| An omitted prefix is the whole LAN, and `flow put --replace` clears omitted rules | A flow names its endpoints, and a prefix only narrows that. A put is the whole request, so that its retry is safe, and it changes a stored flow only with that option. An import [keeps what it omits](bugs/bug-import-widens-flows.md). |
+| `diversity` is `link` for `one_plus_one` | The promise is about a cut of one path, and `shared_srlgs` shows a common duct. A stricter default would refuse stored requests, and any flow of a station with one duct. |
+| After a restore, later flows are orphans | The group has no request for them, so it knows no bound or exclusion to repair them by. They forward, keep their capacity and raise an alarm and an alert. |
+| A rotation leaves the old keys valid | The master copy cannot know when the hosts have the new files, and an earlier revocation would stop them. `certificate revoke` ends an exposed key at once. |
+| `init` accepts a group on one host | See the first table: it names every such group, and refuses the mistake of sharing some of several hosts. |
+| `admin` does not expire until `bulkhead upgrade` | That is what the earlier release promised for it, and the gateways could not agree on another date. This has no alert. |
+| A backup from before 0.5.0 has no label | Those releases wrote none, and their backups must open. |
+
 ## Why a domain without an OpenFlow authority still starts
 
 The hole is on the switches, which trust the network's authority until they get the new file. A replica that refuses to start does not close it. It leaves those

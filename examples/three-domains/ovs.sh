@@ -166,6 +166,7 @@ add_endpoint() {
     ip link add "$2.$3" netns "bulkhead-${2%-*}" type veth peer name eth0 address "$5" netns "bulkhead-$1"
     add_port "$2" "$3"
     add_length_filter "$2" "$3" 1500
+    ip netns exec "bulkhead-${2%-*}" tc filter add dev "$2.$3" egress bpf direct-action object-file "$run_directory/filter-1500.o" section tc
     ip -n "bulkhead-$1" link set eth0 up
     ip -n "bulkhead-$1" address add "$4/32" dev eth0
     ip -n "bulkhead-$1" route add default via 169.254.1.1 dev eth0 onlink

@@ -8,9 +8,6 @@
 
 **Fix.** The manual has the kernel's settings as a script that can be repeated, and a drop-in with which systemd runs it before each start of the daemon. The lab's access ports have the filter.
 
-**Still open, from the same review.** Neither was tried.
-
-- Access ports have no queues. The userspace datapath passes no queue to the kernel, so links classify by a destination address that the pipeline overwrites. A delivered frame must have its real addresses. A marker that an egress filter removes would need a delivery entry for each queue.
-- IP packets with a priority tag are dropped. OpenFlow 1.3 cannot look a packet up again in table 0, which has the flows' entries, and `pop_vlan` requires a tag. So each entry or classifier would need a twin, or all of them another table.
+The same review found that [access ports had no queues](bug-access-port-has-no-queues.md), and that [priority tags were dropped](bug-priority-tag-drops-ip.md).
 
 **Test.** `SwitchSetupIT.portScriptRestoresTheSetupBeforeTheDaemonStarts` runs the script on new interfaces and on configured ones. No test runs the drop-in, or reboots a machine. `OvsQueuesIT.gooseFrameCountsAsNoDropOfItsAccessPort`.

@@ -227,6 +227,7 @@ class SwitchSetupIT {
                         "port 1 (eth1, link l1): its frames also reach the host's own IP stack",
                         "port 2 (eth2, endpoint pmu): generic-receive-offload merges",
                         "port 2 (eth2, endpoint pmu): BFD is on",
+                        "port 2 (eth2, endpoint pmu): no filter selects its queues",
                         "port 2 (eth2, endpoint pmu): no filter drops its frames above an MTU of 1500");
         assertOnlyBufferFaults(outputs.get(1), "br0");
     }

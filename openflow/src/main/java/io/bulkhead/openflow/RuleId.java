@@ -31,8 +31,17 @@ public sealed interface RuleId {
     /** Meters the probes of one route that ends in this domain. */
     record ProbeLimitId(int boundaryPort, int routeLabel) implements RuleId {}
 
+    /** Meters the probes of one dormant hop. */
+    record DormantLimitId(int boundaryPort, int routeLabel) implements RuleId {}
+
     /** Samples the fragments that arrive at an access port in one VLAN, for the controller. */
     record FragmentSampleId(int switchPort) implements RuleId {}
+
+    /** Removes the priority tag of an IP or ARP packet. */
+    record PriorityTagId(int etherType) implements RuleId {}
+
+    /** Delivers the IP packets of one queue to an endpoint or a multicast stream's receiver, with that queue's mark. */
+    record DeliveryQueueId(int endpointOrStream, int queueId) implements RuleId {}
 
     /** Samples the link tokens that arrive at access ports, for the controller. */
     record StrayTokenSampleId() implements RuleId {}

@@ -30,6 +30,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks where packets come out. */
 class ForwardingTest {
@@ -202,6 +204,37 @@ class ForwardingTest {
         assertThat(loopBoundaryOutput()).isEmpty();
 
         assertThat(replica.probes).containsExactly(2L);
+    }
+
+    /** The flood is on one route, and continues after the second sweep, which shows its drops. */
+    @ParameterizedTest
+    @ValueSource(ints = {Frames.MIN_FRAME_LENGTH, 1500})
+    void floodOfDormantProbesDropsNoProbeOfAnotherRoute(int frameBytes) {
+        dataPlane.putSegment(LAST, SEGMENT, NO_LABEL, BOUNDARY_SWITCH_PORT);
+        LegStart transit = new LegStart(ROUTE, 0, SEGMENT, getPortTo(LAST));
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, DataPlane.DORMANT_LIMIT, transit);
+        flush();
+        byte[] flood = Arrays.copyOf(Frames.encodeDormantProbe(ROUTE, 0), frameBytes);
+
+        long passedBytes = 0;
+        for (int round = 1; round <= 3; round++) {
+            passedBytes = 0;
+            for (int count = 0; count < 6_000; count++) {
+                passedBytes += (long) frameBytes
+                        * domain.sendFrame(FIRST, BOUNDARY_SWITCH_PORT, flood).size();
+            }
+            domain.timeNs += round < 3 ? 1_000_000_000 : 0;
+            dataPlane.requestHopCounters(round, null);
+            domain.runEvents();
+        }
+        LegStart atEntrySwitch = new LegStart(NO_LABEL, SOURCE.getNumber(), NO_LABEL, SOURCE.getSwitchPort());
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE + 1, STANDARD, DataPlane.DORMANT_LIMIT, atEntrySwitch);
+        flush();
+        dataPlane.sendDormantProbe(LAST_BOUNDARY, ROUTE + 1, 7);
+        loopBoundaryOutput();
+
+        assertThat(replica.probes).containsExactly(7L);
+        assertThat(passedBytes).isLessThanOrEqualTo(30L * Frames.MIN_FRAME_LENGTH);
     }
 
     @Test

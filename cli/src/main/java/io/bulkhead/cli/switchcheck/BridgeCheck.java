@@ -68,7 +68,7 @@ final class BridgeCheck {
                 ports.checkPorts(bridge, matches.get(0));
             }
         }
-        new BufferCheck(host, faults).checkBuffers(ports.getCheckedInterfaces());
+        new BufferCheck(host, faults).checkBuffers(ports.getCheckedInterfaces(), ports.getMaxLineRateKbps());
         return List.copyOf(bridges.keySet());
     }
 

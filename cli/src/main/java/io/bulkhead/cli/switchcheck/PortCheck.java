@@ -30,6 +30,15 @@ final class PortCheck {
         String name() {
             return row.getString("name");
         }
+
+        /** A virtual interface has a kind, and reports a nominal speed. */
+        boolean isPhysical() {
+            return !device.path("linkinfo").has("info_kind");
+        }
+
+        long getSpeedKbps() {
+            return row.getLong("link_speed", 0) / 1000;
+        }
     }
 
     private final Host host;
@@ -39,6 +48,7 @@ final class PortCheck {
     private final List<OvsRow> interfaceTable;
     private final List<OvsRow> qosTable;
     private final List<String> checkedInterfaces = new ArrayList<>();
+    private long maxLineRateKbps;
 
     PortCheck(Host host, Network network, List<Fault> faults) throws IOException {
         this.host = host;
@@ -53,10 +63,17 @@ final class PortCheck {
         return checkedInterfaces;
     }
 
+    long getMaxLineRateKbps() {
+        return maxLineRateKbps;
+    }
+
     void checkPorts(OvsRow bridge, Switch element) throws IOException {
         for (Endpoint endpoint : network.endpoints()) {
             if (endpoint.switchId().equals(element.id())) {
-                checkPort(bridge, endpoint.port(), "endpoint " + endpoint.id()).ifPresent(this::checkAccessPort);
+                Optional<Port> port = checkPort(bridge, endpoint.port(), "endpoint " + endpoint.id());
+                if (port.isPresent()) {
+                    checkAccessPort(port.get());
+                }
             }
         }
         for (Link link : network.links()) {
@@ -156,7 +173,7 @@ final class PortCheck {
         }
     }
 
-    private void checkAccessPort(Port port) {
+    private void checkAccessPort(Port port) throws IOException {
         if (hasBfd(port)) {
             addFault(
                     port,
@@ -171,7 +188,21 @@ final class PortCheck {
                             + ", so a longer packet is dropped together with other flows' frames",
                     createSetting(port, "mtu_request=" + network.hostMtu()));
         }
-        checkLengthFilter(port, new LengthFilter(network.hostMtu()));
+        LengthFilter filter = new LengthFilter(network.hostMtu());
+        checkLengthFilter(port, filter);
+        String egressFilters = host.readText("tc", "filter", "show", "dev", port.name(), "egress");
+        if (!egressFilters.contains(" name " + LinkQueues.ACCESS_PROGRAM.getName() + " ")) {
+            addFault(
+                    port,
+                    "no filter selects its queues and restores the gateway's source address",
+                    filter.createCommand(),
+                    "tc qdisc replace dev " + port.name() + " clsact",
+                    "tc " + LinkQueues.createAccessCommand(port.name(), filter.getObjectFile()));
+        }
+        // No frame waits at a virtual interface, which has no line rate.
+        if (port.isPhysical() && port.getSpeedKbps() > 0) {
+            checkQueues(port, port.getSpeedKbps());
+        }
     }
 
     private void checkLengthFilter(Port port, LengthFilter filter) {
@@ -180,9 +211,9 @@ final class PortCheck {
                     port,
                     "no filter drops its frames above an MTU of " + filter.mtu()
                             + " bytes, which make Open vSwitch drop other flows' frames",
-                    "bulkhead switch filter --mtu " + filter.mtu() + " /run/" + filter.getName() + ".o",
-                    "ip -force link set dev " + port.name() + " xdpgeneric object /run/" + filter.getName()
-                            + ".o section xdp");
+                    filter.createCommand(),
+                    "ip -force link set dev " + port.name() + " xdpgeneric object " + filter.getObjectFile()
+                            + " section xdp");
         }
     }
 
@@ -213,16 +244,19 @@ final class PortCheck {
         if (network.isBoundary(link)) {
             checkLengthFilter(port, new LengthFilter(hostMtu + LABEL_BYTES));
         }
-        // A virtual interface has a kind, and reports a nominal speed.
-        boolean isPhysical = !port.device.path("linkinfo").has("info_kind");
-        long speedKbps = port.row.getLong("link_speed", 0) / 1000;
-        if (isPhysical && speedKbps > 0 && speedKbps < link.capacityKbps()) {
+        long speedKbps = port.getSpeedKbps();
+        if (port.isPhysical() && speedKbps > 0 && speedKbps < link.capacityKbps()) {
             addFault(
                     port,
                     "its speed of " + NetworkFile.formatMbps(speedKbps) + " Mbit/s is below capacity_mbps="
                             + NetworkFile.formatMbps(link.capacityKbps()),
                     "# Correct the interface's negotiation, or capacity_mbps in network.json.");
         }
+        checkQueues(port, link.capacityKbps());
+    }
+
+    private void checkQueues(Port port, long capacityKbps) throws IOException {
+        maxLineRateKbps = Math.max(maxLineRateKbps, capacityKbps);
         if (port.port.selectReferenced("qos", qosTable).stream()
                 .noneMatch(qos -> qos.getString("type").equals("linux-noop"))) {
             addFault(
@@ -231,7 +265,7 @@ final class PortCheck {
                     "ovs-vsctl set Port " + port.port.getString("name")
                             + " qos=@qos -- --id=@qos create QoS type=linux-noop");
         }
-        new QueueCheck(host, port.name(), link.capacityKbps(), isPhysical)
+        new QueueCheck(host, port.name(), capacityKbps, port.isPhysical())
                 .findFault(port.subject)
                 .ifPresent(faults::add);
     }

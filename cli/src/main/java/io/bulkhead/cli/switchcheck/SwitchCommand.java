@@ -3,6 +3,8 @@ package io.bulkhead.cli.switchcheck;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.SwitchesConfig;
 import io.bulkhead.model.network.NetworkFile;
+import io.bulkhead.openflow.pipeline.BpfProgram;
+import io.bulkhead.openflow.pipeline.LinkQueues;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -64,7 +66,8 @@ public final class SwitchCommand {
 
     @Command(
             name = "filter",
-            description = "Writes the XDP program that drops a port's oversized frames, for 'ip link set'.")
+            description =
+                    "Writes the eBPF programs that drop a port's oversized frames, and select an access port's queues.")
     void writeLengthFilter(
             @Option(
                             names = "--mtu",
@@ -78,6 +81,6 @@ public final class SwitchCommand {
             throw new ParameterException(
                     spec.commandLine(), "--mtu=" + mtu + "; expected " + MIN_FILTER_MTU + " to " + MAX_FILTER_MTU);
         }
-        Files.write(file, new LengthFilter(mtu).encodeObject());
+        Files.write(file, BpfProgram.encodeObject(new LengthFilter(mtu).createProgram(), LinkQueues.ACCESS_PROGRAM));
     }
 }

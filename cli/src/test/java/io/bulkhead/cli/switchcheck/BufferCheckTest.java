@@ -39,6 +39,13 @@ class BufferCheckTest {
     }
 
     @Test
+    void requiresLargerBuffersForAFastPort() throws IOException {
+        assertThat(listFaults(SMALL_BYTES, LARGE_BYTES, "eth1", 15_000_000))
+                .flatMap(Fault::remedy)
+                .contains("sysctl -w net.core.rmem_default=167772160", "sysctl -w net.core.wmem_default=1073741823");
+    }
+
+    @Test
     void doesNotAcceptAPortWhoseSocketItCannotSee() throws IOException {
         assertThat(listFaults(LARGE_BYTES, LARGE_BYTES, "eth2"))
                 .singleElement()
@@ -47,9 +54,14 @@ class BufferCheckTest {
     }
 
     private static List<Fault> listFaults(int defaultBytes, int socketBytes, String interfaceName) throws IOException {
+        return listFaults(defaultBytes, socketBytes, interfaceName, 100_000);
+    }
+
+    private static List<Fault> listFaults(int defaultBytes, int socketBytes, String interfaceName, long lineRateKbps)
+            throws IOException {
         List<Fault> faults = new ArrayList<>();
         Host host = command -> command[0].equals("ss") ? SOCKETS.formatted(socketBytes) : defaultBytes + "\n";
-        new BufferCheck(host, faults).checkBuffers(List.of(interfaceName));
+        new BufferCheck(host, faults).checkBuffers(List.of(interfaceName), lineRateKbps);
         return faults;
     }
 }

@@ -2,6 +2,7 @@ package io.bulkhead.lab.dataplane;
 
 import io.bulkhead.lab.dataplane.replay.FlowHeaders;
 import io.bulkhead.model.Receivers;
+import io.bulkhead.model.match.SampleFrame;
 import io.bulkhead.softswitch.pipeline.Frame;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
@@ -68,7 +69,8 @@ record PacketTrace(IntArrayList words) {
 
     /** Returns whether {@code frame} has the bytes with which its destination must get it. */
     boolean isIntact(Frame frame) {
-        return FlowHeaders.hashFrame(ByteBuffer.wrap(frame.toByteArray())) == words.getInt(DELIVERED_HASH);
+        return FlowHeaders.hashFrame(ByteBuffer.wrap(SampleFrame.removeQueueMark(frame.toByteArray())))
+                == words.getInt(DELIVERED_HASH);
     }
 
     void addLink(int linkIndex) {

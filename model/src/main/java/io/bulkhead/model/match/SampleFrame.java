@@ -19,6 +19,9 @@ public final class SampleFrame {
     private static final int LENGTH = 60;
 
     private static final long GATEWAY_MAC = Addresses.parseMac("06:42:48:00:00:01");
+    private static final List<Long> QUEUE_MACS =
+            List.of(Addresses.parseMac("06:42:48:00:01:02"), Addresses.parseMac("06:42:48:00:01:03"));
+    private static final int SOURCE_MAC_OFFSET = 6;
     private static final int HEADER_LENGTH = 14;
     private static final int VLAN_TAG_LENGTH = 4;
     private static final int IP_HEADER_LENGTH = 20;
@@ -60,6 +63,19 @@ public final class SampleFrame {
 
     public byte[] getDelivered() {
         return delivered;
+    }
+
+    /**
+     * Gives {@code frame} the source address that a device sees, and returns it. An IP packet leaves a switch's tables with the
+     * address of queue 2 or 3, which the port replaces with the gateway's (docs/switches.md).
+     */
+    public static byte[] removeQueueMark(byte[] frame) {
+        ByteBuffer bytes = ByteBuffer.wrap(frame);
+        long sourceMac = frame.length < HEADER_LENGTH ? 0 : bytes.getLong(SOURCE_MAC_OFFSET) >>> Short.SIZE;
+        if (QUEUE_MACS.contains(sourceMac)) {
+            bytes.putShort(SOURCE_MAC_OFFSET + Integer.BYTES, (short) GATEWAY_MAC);
+        }
+        return frame;
     }
 
     /** Prefers the last of the endpoint's hosts that is within {@code prefix}. */

@@ -4,6 +4,7 @@ import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.LanHost;
 import io.bulkhead.model.Prefix;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.match.IpProtocols;
 import io.bulkhead.model.match.Prefixes;
 import io.bulkhead.openflow.wire.EntryWriter;
@@ -17,7 +18,20 @@ final class AccessEntries {
     /** With an endpoint's number: the metadata of a packet for that LAN. No port number has this bit. */
     static final long LAN_METADATA = 1L << 31;
 
-    private static final int ARP = 0x0806;
+    static final int ARP = 0x0806;
+
+    /**
+     * The classes whose IP packets have a delivery entry of their own. All other packets with the label count as bulk, so a
+     * neighbour gains nothing by another traffic class.
+     */
+    static final List<Integer> MARKED_CLASSES = List.of(QueueClasses.EXPEDITED, QueueClasses.STANDARD);
+
+    /** Above every other entry for tagged frames. */
+    private static final int PRIORITY_TAG_PRIORITY = 600;
+
+    /** Neither a version, an endpoint nor 0: the entry's packets reach another one, and must not count as packets without a flow. */
+    private static final long PRIORITY_TAG_COOKIE = Pipeline.ENDPOINT_COOKIE | 1L << Integer.SIZE;
+
     private static final int ARP_REQUEST = 1;
     private static final int ARP_REPLY = 2;
     private static final long GATEWAY_MAC = Frames.GATEWAY_MAC.getLong();
@@ -41,8 +55,7 @@ final class AccessEntries {
             boolean isAlone = !layout.isPortShared(endpoint);
             entries.add(compileArpReply(endpoint, endpoint.getMac(), endpoint.getIp(), !isAlone));
         }
-        entries.add(deliverPacket(
-                Pipeline.matchEndpointLabel(endpoint.getNumber(), 0).popLabel(Pipeline.IPV4), endpoint, false));
+        entries.add(compileDelivery(endpoint, QueueClasses.BULK));
         for (LanHost host : endpoint.getHostsList()) {
             entries.add(compileArpReply(endpoint, host.getMac(), host.getIp(), true));
             addLanEntries(endpoint, HOST_PRIORITY, Prefixes.fromIp(host.getIp()), host.getMac(), entries);
@@ -60,6 +73,23 @@ final class AccessEntries {
         return entries;
     }
 
+    /**
+     * A tag with VLAN 0 names no VLAN (IEEE 802.1Q), so the packet starts again without it. OpenFlow 1.3 guarantees that output only
+     * to a packet-out, but the alternative is a second entry for each path and classifier.
+     */
+    static byte[] compilePriorityTagRemoval(int etherType) {
+        return new EntryWriter(Pipeline.PORT_TABLE, PRIORITY_TAG_PRIORITY, PRIORITY_TAG_COOKIE)
+                .match(Field.ETH_TYPE, etherType)
+                .matchVlan(0)
+                .popVlan()
+                .outputTo(EntryWriter.TABLE_PORT);
+    }
+
+    static byte[] compileDelivery(AccessPort endpoint, int queueClass) {
+        EntryWriter entry = Pipeline.matchEndpointLabel(endpoint.getNumber(), queueClass, 0);
+        return deliverPacket(entry.popLabel(Pipeline.IPV4), endpoint, queueClass, false);
+    }
+
     /** A switch matches a fragment as having the ports 0, which no flow has unless it allows fragments. */
     static byte[] compileFragmentSample(AccessPort endpoint) {
         return matchVlan(startEntry(endpoint, Pipeline.DEFAULT_PRIORITY).match(Field.ETH_TYPE, Pipeline.IPV4), endpoint)
@@ -70,10 +100,11 @@ final class AccessEntries {
                 .outputTo(EntryWriter.CONTROLLER_PORT);
     }
 
-    static byte[] compileStream(AccessPort endpoint, int stream, EthernetHeader header) {
-        EntryWriter entry = Pipeline.matchEndpointLabel(stream, Pipeline.ENDPOINT_COOKIE | endpoint.getNumber())
+    static byte[] compileStream(AccessPort endpoint, int stream, EthernetHeader header, int queueClass) {
+        EntryWriter entry = Pipeline.matchEndpointLabel(
+                        stream, queueClass, Pipeline.ENDPOINT_COOKIE | endpoint.getNumber())
                 .popLabel(header.getEtherType());
-        return writeStreamHeader(entry, endpoint, header).outputTo(endpoint.getSwitchPort());
+        return writeStreamHeader(entry, endpoint, header, queueClass).outputTo(endpoint.getSwitchPort());
     }
 
     /**
@@ -81,7 +112,8 @@ final class AccessEntries {
      *
      * @param isFromSamePort the packet has arrived at the endpoint's port
      */
-    static byte[] deliverPacket(EntryWriter entry, AccessPort endpoint, boolean isFromSamePort) {
+    static byte[] deliverPacket(EntryWriter entry, AccessPort endpoint, int queueClass, boolean isFromSamePort) {
+        entry.setField(Field.ETH_SRC, Queues.getSourceMac(queueClass));
         if (endpoint.getPrefixesCount() > 0) {
             return entry.writeMetadata(LAN_METADATA | endpoint.getNumber()).goToTable(Pipeline.EXIT_TABLE);
         }
@@ -89,8 +121,10 @@ final class AccessEntries {
     }
 
     /** An Ethernet stream keeps its source address. IP multicast comes from the gateway, in the endpoint's VLAN. */
-    static EntryWriter writeStreamHeader(EntryWriter entry, AccessPort endpoint, EthernetHeader header) {
+    static EntryWriter writeStreamHeader(
+            EntryWriter entry, AccessPort endpoint, EthernetHeader header, int queueClass) {
         if (header.getEtherType() == Pipeline.IPV4) {
+            entry.setField(Field.ETH_SRC, Queues.getSourceMac(queueClass));
             return writeIpHeader(entry, endpoint, header.getDestinationMac());
         }
         entry.setField(Field.ETH_DST, header.getDestinationMac());
@@ -105,7 +139,7 @@ final class AccessEntries {
     }
 
     private static EntryWriter writeIpHeader(EntryWriter entry, AccessPort endpoint, long destinationMac) {
-        entry.setField(Field.ETH_SRC, GATEWAY_MAC).setField(Field.ETH_DST, destinationMac);
+        entry.setField(Field.ETH_DST, destinationMac);
         return endpoint.getVlanId() == 0 ? entry : entry.pushVlan(endpoint.getVlanId());
     }
 

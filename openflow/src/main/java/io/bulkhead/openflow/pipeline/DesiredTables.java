@@ -11,6 +11,7 @@ import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.MeterLimit;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.QueueModel;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
@@ -47,6 +48,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,7 @@ public final class DesiredTables {
     private static final long HOP_KEYS = 1L << 61;
     private static final long STREAM_HOP_BIT = 1L << 59;
     private static final long DORMANT_HOP_KEYS = HOP_KEYS | 1L << 60;
+    private static final long DORMANT_LIMIT_BIT = 1L << 59;
     private static final long EXIT_COUNTER_KEYS = 2L << 61;
     private static final long PROBE_LIMIT_KEYS = EXIT_COUNTER_KEYS | 1L << 60;
     private static final long INTERIOR_PORT_KEYS = 3L << 61;
@@ -68,6 +71,7 @@ public final class DesiredTables {
     private static final long STRAY_TOKEN_SAMPLE_KEY = FRAGMENT_SAMPLE_KEYS | 1L << 59;
     private static final long LOOPBACK_KEY = STRAY_TOKEN_SAMPLE_KEY + 1;
     private static final long SYN_FILTER_KEYS = LOOPBACK_KEY + 1;
+    private static final long PRIORITY_TAG_KEYS = SYN_FILTER_KEYS + 2;
     private static final long INGRESS_KEYS = 1L << 63;
     private static final long STANDBY_BIT = 1;
     private static final int PLAIN_KEY_SOURCE_COUNT = 1 << 12;
@@ -95,6 +99,7 @@ public final class DesiredTables {
     private final RateMeters rateMeters;
     private final InlineExits inlineExits;
     private final Classifiers classifiers;
+    private final DormantHops dormantHops;
     private final SynFilter synFilter = new SynFilter(rules, SYN_FILTER_KEYS);
     private final RateStages stages;
     private final StreamReceivers receivers = new StreamReceivers();
@@ -107,6 +112,7 @@ public final class DesiredTables {
         pipeline = new Pipeline(layout);
         inlineExits = new InlineExits(layout);
         classifiers = new Classifiers(layout, rules, CLASSIFIER_KEYS);
+        dormantHops = new DormantHops(layout, rules, DORMANT_LIMIT_BIT);
         stages = new RateStages(pipeline, rules, STAGE_KEYS);
         List<byte[]> fixedEntries = new ArrayList<>();
         List<byte[]> fixedMeters = new ArrayList<>();
@@ -130,6 +136,8 @@ public final class DesiredTables {
                             new FragmentSampleId(port),
                             AccessEntries.compileFragmentSample(endpoint),
                             Meters.createFragmentMeter()));
+            stageDeliveryQueues(
+                    endpoint.getNumber(), queueClass -> AccessEntries.compileDelivery(endpoint, queueClass));
         }
         if (!layout.getEndpoints().isEmpty()) {
             rules.stage(
@@ -138,6 +146,10 @@ public final class DesiredTables {
                             new StrayTokenSampleId(),
                             Pipeline.compileStrayTokenSample(),
                             Meters.createStrayTokenMeter()));
+            for (int etherType : List.of(Pipeline.IPV4, AccessEntries.ARP)) {
+                byte[] entry = AccessEntries.compilePriorityTagRemoval(etherType);
+                rules.stage(PRIORITY_TAG_KEYS + etherType, new Rule(new RuleId.PriorityTagId(etherType), entry, null));
+            }
         }
         commit();
     }
@@ -148,6 +160,10 @@ public final class DesiredTables {
 
     public RateMeters getRateMeters() {
         return rateMeters;
+    }
+
+    public DormantHops getDormantHops() {
+        return dormantHops;
     }
 
     public void putSegment(int label, int nextLabel, int outPort) {
@@ -171,12 +187,10 @@ public final class DesiredTables {
 
     private void stageHop(int boundaryPort, int routeLabel, int queueClass, MeterLimit limit, LegStart start) {
         if (limit.equals(DataPlane.DORMANT_LIMIT)) {
-            rules.stage(
+            dormantHops.putHop(
                     getLabelKey(DORMANT_HOP_KEYS, boundaryPort, routeLabel),
-                    new Rule(
-                            new HopId(boundaryPort, routeLabel),
-                            pipeline.compileDormantHop(boundaryPort, routeLabel, start),
-                            null));
+                    new HopId(boundaryPort, routeLabel),
+                    pipeline.compileDormantHop(boundaryPort, routeLabel, start));
         } else {
             activateHop(boundaryPort, routeLabel, queueClass, limit, start);
         }
@@ -201,7 +215,7 @@ public final class DesiredTables {
     }
 
     public void removeHop(int boundaryPort, int routeLabel) {
-        rules.stage(getLabelKey(DORMANT_HOP_KEYS, boundaryPort, routeLabel), null);
+        dormantHops.removeHop(getLabelKey(DORMANT_HOP_KEYS, boundaryPort, routeLabel));
         rules.stage(getLabelKey(HOP_KEYS, boundaryPort, routeLabel), null);
         rules.stage(getLabelKey(HOP_KEYS | STREAM_HOP_BIT, boundaryPort, routeLabel), null);
         rules.stage(getLabelKey(PROBE_LIMIT_KEYS, boundaryPort, routeLabel), null);
@@ -241,12 +255,29 @@ public final class DesiredTables {
     }
 
     public void putStream(DataPlane.StreamRule rule) {
-        byte[] entry = AccessEntries.compileStream(layout.getEndpoint(rule.endpoint()), rule.stream(), rule.header());
-        rules.stage(STREAM_KEYS | rule.stream(), new Rule(new RuleId.StreamId(rule.stream()), entry, null));
+        IntFunction<byte[]> compiler = queueClass -> AccessEntries.compileStream(
+                layout.getEndpoint(rule.endpoint()), rule.stream(), rule.header(), queueClass);
+        rules.stage(
+                STREAM_KEYS | rule.stream(),
+                new Rule(new RuleId.StreamId(rule.stream()), compiler.apply(QueueClasses.BULK), null));
+        // An Ethernet stream is delivered byte for byte, so it has no mark.
+        stageDeliveryQueues(rule.stream(), rule.header().getEtherType() == Pipeline.IPV4 ? compiler : null);
     }
 
     public void removeStream(int stream) {
         rules.stage(STREAM_KEYS | stream, null);
+        stageDeliveryQueues(stream, null);
+    }
+
+    /** {@code compiler} returns the entry for a queue class. If it is null, the entries are removed. */
+    private void stageDeliveryQueues(int endpointOrStream, @Nullable IntFunction<byte[]> compiler) {
+        for (int queueClass : AccessEntries.MARKED_CLASSES) {
+            int queueId = Queues.getQueueId(queueClass);
+            RuleId id = new RuleId.DeliveryQueueId(endpointOrStream, queueId);
+            rules.stage(
+                    STREAM_KEYS | (long) queueId << Integer.SIZE | endpointOrStream,
+                    compiler == null ? null : new Rule(id, compiler.apply(queueClass), null));
+        }
     }
 
     /** Returns, in the order of their precedence, the matches that a datagram may have if {@code frame} is its first fragment. */

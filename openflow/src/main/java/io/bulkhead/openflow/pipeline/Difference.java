@@ -38,6 +38,10 @@ public final class Difference {
 
     private final Long2ObjectMap<byte[]> unmatchedMeters = new Long2ObjectLinkedOpenHashMap<>();
     private final List<byte[]> missingEntries = new ArrayList<>();
+
+    /** Written last. Before 0.6.0, those of a LAN wrote the source address, which the entries that lead to them write now. */
+    private final List<byte[]> modifiedExits = new ArrayList<>();
+
     private final List<byte[]> meterWrites = new ArrayList<>();
     private final ChangeSet absentFixedRules = new ChangeSet();
     private final List<Deviation> meterDeviations = new ArrayList<>();
@@ -71,6 +75,7 @@ public final class Difference {
         ChangeSet changes = new ChangeSet();
         changes.meterWrites.addAll(meterWrites);
         changes.entryWrites.addAll(missingEntries);
+        changes.entryWrites.addAll(modifiedExits);
         // Standbys go first, so that a flow does not move to one that is about to be deleted.
         unmatchedEntries.stream()
                 .filter(entry -> deletesSegments || !Pipeline.isSegment(entry))
@@ -89,7 +94,9 @@ public final class Difference {
             absentFixedRules.entryWrites.add(entry);
         }
         if (actual == null || !FlowMods.areEquivalent(entry, actual)) {
-            missingEntries.add(actual == null ? entry : ChangeSet.toModification(entry));
+            boolean isModifiedExit = actual != null && FlowMods.getTable(entry) == Pipeline.EXIT_TABLE;
+            (isModifiedExit ? modifiedExits : missingEntries)
+                    .add(actual == null ? entry : ChangeSet.toModification(entry));
             startsLegs |= startsLeg;
         }
     }

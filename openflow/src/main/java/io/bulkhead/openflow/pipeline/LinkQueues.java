@@ -1,12 +1,28 @@
 package io.bulkhead.openflow.pipeline;
 
+import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.ADD_CONSTANT;
+import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.ADD_REGISTER;
+import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.EXIT;
+import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.JUMP_IF_ABOVE_CONSTANT;
+import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.JUMP_IF_ABOVE_REGISTER;
+import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.JUMP_IF_NOT_CONSTANT;
+import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.LOAD_BYTE;
+import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.LOAD_HALF_WORD;
+import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.LOAD_WORD;
+import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.MOVE_CONSTANT;
+import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.MOVE_REGISTER;
+import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.STORE_CONSTANT_HALF_WORD;
+import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.STORE_WORD;
+
 import io.bulkhead.model.QueueModel;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.projectfloodlight.openflow.types.MacAddress;
 
 /**
- * The {@code tc} commands that limit a Linux interface to its link's capacity, with the {@link Queues} in strict priority. Open
+ * The {@code tc} commands that limit a Linux interface to its line rate, with the {@link Queues} in strict priority. Open
  * vSwitch's userspace datapath does not pass {@code set_queue} to the kernel, so filters select the queue by the destination
  * address alone: the pipeline overwrites that, while the sender chooses the rest of the frame.
  */
@@ -20,6 +36,12 @@ public final class LinkQueues {
     /** For the ingress of every port: a classic BPF program that returns TC_ACT_SHOT. Open vSwitch's socket gets each frame before this filter does. */
     public static final String DROP_PROGRAM = "bytecode '1,6 0 0 2'";
 
+    /**
+     * For the egress of an access port, whose frames have their receivers' addresses. It selects queue 2 or 3 by the {@linkplain
+     * Queues#getSourceMac source address}, and restores the gateway's there. Other frames, such as GOOSE, take queue 1.
+     */
+    public static final BpfProgram ACCESS_PROGRAM = createAccessProgram();
+
     /** The destination addresses of queue 0. The first is that of Open vSwitch's BFD. */
     private static final List<MacAddress> CONTROL_MACS =
             List.of(MacAddress.of("00:23:20:00:00:01"), Frames.GATEWAY_MAC);
@@ -30,6 +52,45 @@ public final class LinkQueues {
     private static final long MAX_BUFFER_BYTES = 2_000_000_000;
 
     private LinkQueues() {}
+
+    /** Register 1 has the packet's metadata, 2 the frame's start, and 3 its end. HTB takes a priority that is a class ID. */
+    private static BpfProgram createAccessProgram() {
+        int priorityOffset = 32;
+        int startOffset = 76;
+        int endOffset = 80;
+        int firstClassId = 0x10_0001;
+        ByteBuffer mark =
+                ByteBuffer.wrap(MacAddress.of(Queues.getMac(0)).getBytes()).order(ByteOrder.LITTLE_ENDIAN);
+        return new BpfProgram("bulkhead_queue", "tc")
+                .add(MOVE_CONSTANT, 0, 0, 0, firstClassId + 1)
+                .add(LOAD_WORD, 2, 1, startOffset, 0)
+                .add(LOAD_WORD, 3, 1, endOffset, 0)
+                .add(MOVE_REGISTER, 4, 2, 0, 0)
+                .add(ADD_CONSTANT, 4, 0, 0, 12)
+                .add(JUMP_IF_ABOVE_REGISTER, 4, 3, 11, 0)
+                .add(LOAD_HALF_WORD, 4, 2, 6, 0)
+                .add(JUMP_IF_NOT_CONSTANT, 4, 0, 9, mark.getShort(0))
+                .add(LOAD_HALF_WORD, 4, 2, 8, 0)
+                .add(JUMP_IF_NOT_CONSTANT, 4, 0, 7, mark.getShort(2))
+                .add(LOAD_BYTE, 4, 2, 10, 0)
+                .add(JUMP_IF_NOT_CONSTANT, 4, 0, 5, mark.get(4))
+                // The last byte is the queue.
+                .add(LOAD_BYTE, 4, 2, 11, 0)
+                .add(ADD_CONSTANT, 4, 0, 0, -1)
+                .add(JUMP_IF_ABOVE_CONSTANT, 4, 0, 2, 2)
+                .add(ADD_REGISTER, 0, 4, 0, 0)
+                .add(STORE_CONSTANT_HALF_WORD, 2, 0, 10, Short.reverseBytes((short) Frames.GATEWAY_MAC.getLong()))
+                .add(STORE_WORD, 1, 0, priorityOffset, 0)
+                // TC_ACT_OK
+                .add(MOVE_CONSTANT, 0, 0, 0, 0)
+                .add(EXIT, 0, 0, 0, 0);
+    }
+
+    /** Returns the arguments of the command that attaches {@link #ACCESS_PROGRAM} from {@code objectFile}. The port needs a clsact qdisc. */
+    public static String createAccessCommand(String interfaceName, String objectFile) {
+        return "filter add dev %s egress bpf direct-action object-file %s section tc"
+                .formatted(interfaceName, objectFile);
+    }
 
     public static String getClassId(int queueId) {
         return "10:" + (queueId + 1);

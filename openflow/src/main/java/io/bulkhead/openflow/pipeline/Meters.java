@@ -45,8 +45,17 @@ final class Meters {
     }
 
     static byte[] createDormantMeter(int boundaryPortIndex, int boundaryPortCount) {
-        return MeterMods.createPacketMeter(
-                getDormantMeterId(boundaryPortIndex, boundaryPortCount), PROBES_PER_SECOND / 2, PROBES_PER_SECOND / 2);
+        return createProbeBitMeter(getDormantMeterId(boundaryPortIndex, boundaryPortCount), PROBES_PER_SECOND / 2);
+    }
+
+    static byte[] createDormantRouteMeter() {
+        return createProbeBitMeter(MeterIds.NO_METER, ROUTE_PROBES_PER_SECOND);
+    }
+
+    /** Nothing is reserved for a dormant hop, so a neighbour must gain no bandwidth by longer frames. */
+    private static byte[] createProbeBitMeter(long meterId, long probesPerSecond) {
+        long rateKbps = probesPerSecond * Frames.MIN_FRAME_LENGTH * Byte.SIZE / 1000;
+        return MeterMods.createBitMeter(meterId, rateKbps, rateKbps);
     }
 
     static long getProbeMeterId(int boundaryPortIndex) {

@@ -42,7 +42,9 @@ final class Pipeline {
     /** Counts and outputs what leaves the domain, meters the probes of last hops, and finds the hosts of LANs. The metadata is the output port or the LAN. */
     static final int EXIT_TABLE = 3;
 
-    private static final int DORMANT_PRIORITY = 99;
+    /** The next one is for {@link DormantHops}. */
+    static final int DORMANT_PRIORITY = 98;
+
     static final int DEFAULT_PRIORITY = 100;
     static final int OVERRIDE_PRIORITY = 101;
     private static final int FILTER_PRIORITY = 300;
@@ -290,7 +292,7 @@ final class Pipeline {
         EntryWriter entry = startIngress(match, isActive, path.version());
         LegStart start = path.start();
         if (endsHere(start)) {
-            return deliverLocally(entry, match, layout.getEndpoint(start.endpoint()));
+            return deliverLocally(entry, match, queueClass, layout.getEndpoint(start.endpoint()));
         }
         pushBottomLabel(entry, getBottomLabel(start));
         selectQueue(entry, queueClass);
@@ -340,7 +342,7 @@ final class Pipeline {
             }
             entry.setField(Field.TUNNEL_ID, copy.path().version());
             if (endsHere(start)) {
-                copyLocally(entry, copy.match(), layout.getEndpoint(start.endpoint()));
+                copyLocally(entry, copy.match(), copy.queueClass(), layout.getEndpoint(start.endpoint()));
                 continue;
             }
             keepBottomLabel(entry, labelCount, getBottomLabel(start));
@@ -366,10 +368,11 @@ final class Pipeline {
     }
 
     /** Only a stream has other copies beside one that stays on this switch. They need the packet without a VLAN tag again. */
-    private void copyLocally(EntryWriter entry, FlowMatch match, AccessPort receiver) {
+    private void copyLocally(EntryWriter entry, FlowMatch match, int queueClass, AccessPort receiver) {
         EthernetHeader header = Objects.requireNonNull(match.findStreamHeader());
         boolean isFromSamePort = layout.hasEndpointAt(match.sourceEndpoint(), receiver.getSwitchPort());
-        AccessEntries.writeStreamHeader(entry, receiver, header)
+        entry.setQueue(Queues.getQueueId(queueClass));
+        AccessEntries.writeStreamHeader(entry, receiver, header, queueClass)
                 .copyTo(AccessEntries.getOutPort(receiver, isFromSamePort));
         if (header.getEtherType() == IPV4 ? receiver.getVlanId() != 0 : header.hasVlanId()) {
             entry.popVlan();
@@ -456,12 +459,13 @@ final class Pipeline {
                 : entry.writeMetadata(outPort).goToTable(EXIT_TABLE);
     }
 
-    private byte[] deliverLocally(EntryWriter entry, FlowMatch match, AccessPort destination) {
+    private byte[] deliverLocally(EntryWriter entry, FlowMatch match, int queueClass, AccessPort destination) {
         boolean isFromSamePort = layout.hasEndpointAt(match.sourceEndpoint(), destination.getSwitchPort());
         EthernetHeader header = match.findStreamHeader();
+        entry.setQueue(Queues.getQueueId(queueClass));
         return header == null
-                ? AccessEntries.deliverPacket(entry, destination, isFromSamePort)
-                : AccessEntries.writeStreamHeader(entry, destination, header)
+                ? AccessEntries.deliverPacket(entry, destination, queueClass, isFromSamePort)
+                : AccessEntries.writeStreamHeader(entry, destination, header, queueClass)
                         .outputTo(AccessEntries.getOutPort(destination, isFromSamePort));
     }
 
@@ -469,9 +473,18 @@ final class Pipeline {
         return start.routeLabel() == NO_LABEL && layout.isAccessPort(start.outPort());
     }
 
-    /** Takes the number of a stream too. */
-    static EntryWriter matchEndpointLabel(int endpoint, long cookie) {
-        return matchLabel(toLabel(endpoint), true, cookie);
+    /** Takes the number of a stream too. The entry for {@link QueueClasses#BULK} matches the packets of any class. */
+    static EntryWriter matchEndpointLabel(int endpoint, int queueClass, long cookie) {
+        if (queueClass == QueueClasses.BULK) {
+            return matchLabel(toLabel(endpoint), true, cookie);
+        }
+        // The traffic class keeps it from overlapping the entry for probes.
+        return new EntryWriter(LABEL_TABLE, OVERRIDE_PRIORITY, cookie)
+                .match(Field.ETH_DST, Queues.getMac(Queues.getQueueId(queueClass)))
+                .match(Field.ETH_TYPE, MPLS)
+                .match(Field.MPLS_LABEL, toLabel(endpoint))
+                .match(Field.MPLS_TC, Frames.DATA_TRAFFIC_CLASS)
+                .match(Field.MPLS_BOS, 1);
     }
 
     private static EntryWriter matchPort(int priority, int port, int etherType) {

@@ -3,7 +3,7 @@ package io.bulkhead.openflow.pipeline;
 import io.bulkhead.model.QueueClasses;
 
 /**
- * The output queues of a link, which serves a lower ID first. Queue 0 carries BFD and the controllers' frames.
+ * The output queues of a port, which serves a lower ID first. Queue 0 carries BFD and the controllers' frames.
  *
  * <p>A frame carries its queue in the destination MAC address. The MPLS traffic class marks probes, and OpenFlow 1.3
  * cannot set a part of it, so it would take two entries for each hop.
@@ -28,6 +28,16 @@ public final class Queues {
     /** Returns the destination address of the frames in queue {@code queueId}: 06:42:48:00:01:{@code queueId}. */
     public static long getMac(int queueId) {
         return FIRST_MAC + queueId;
+    }
+
+    /**
+     * Returns the source address of an IP packet of {@code queueClass} that leaves by an access port. Its destination address is the
+     * receiver's, so this one marks its queue for {@link LinkQueues#ACCESS_PROGRAM}.
+     */
+    static long getSourceMac(int queueClass) {
+        return queueClass == QueueClasses.EXPEDITED
+                ? Frames.GATEWAY_MAC.getLong()
+                : getMac(getQueueId(queueClass == QueueClasses.STANDARD ? queueClass : QueueClasses.BULK));
     }
 
     /** Returns 0 for an address that is no queue's. */

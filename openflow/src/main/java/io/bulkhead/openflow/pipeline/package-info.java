@@ -7,7 +7,7 @@
  * nor a neighbour can choose a path.
  *
  * <ul>
- *   <li>Table 0 classifies by port. It drops unknown VLAN tags and the packets of fenced switches, answers ARP for the
+ *   <li>Table 0 classifies by port. It removes the priority tags of IP and ARP, drops unknown VLAN tags and the packets of fenced switches, answers ARP for the
  *       gateway, and sends link tokens, neighbours' frames and fragments to the controller through meters. It has the
  *       ingress entries of plain flows, which have one TCP or UDP port between untagged hosts, and the classifiers of
  *       the others. Between the entries for destination ports and those for TCP replies, it drops connection requests.
@@ -23,6 +23,7 @@
  * active entry moves the flow in one step. All copies of a packet are one list of actions in that entry, so one message
  * changes them; {@code tunnel_id} marks each with its receiver and version, for a leader with empty disks. The ingress
  * entry and each hop overwrite the destination MAC address with that of the queue, so the sender cannot choose one.
+ * An IP packet that leaves by an access port has its queue in the source address instead.
  *
  * <p>A hop's meter has its flows' rates plus the route label, and a burst that passes their backlog during the delay of
  * their class ({@code QueueModel}). When a flow leaves, the rate falls at once, but the burst stays for the drain time.

@@ -45,6 +45,7 @@ final class CounterReader {
 
     private final DesiredTables tables;
     private final DataPlane.Listener listener;
+    private final Runnable onDormantFlood;
     private final Long2ObjectMap<Read> readsByXid = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Runnable> pingsByXid = new Long2ObjectOpenHashMap<>();
     private final AgeMarkers markers = new AgeMarkers();
@@ -58,9 +59,10 @@ final class CounterReader {
      */
     private List<Runnable> unconfirmedProbes = new ArrayList<>();
 
-    CounterReader(DesiredTables tables, DataPlane.Listener listener) {
+    CounterReader(DesiredTables tables, DataPlane.Listener listener, Runnable onDormantFlood) {
         this.tables = tables;
         this.listener = listener;
+        this.onDormantFlood = onDormantFlood;
     }
 
     /** Returns whether the latest counters included their own age marker. */
@@ -77,7 +79,8 @@ final class CounterReader {
 
     /** {@code routeLabels} is null for all routes. */
     void requestCounters(SwitchSession session, long round, @Nullable IntSet routeLabels) {
-        if (!tables.hasCounters() || (routeLabels == null ? isReadingAllRoutes : readCount >= MAX_READ_COUNT)) {
+        boolean hasMeters = tables.hasCounters() || !tables.getDormantHops().isEmpty();
+        if (!hasMeters || (routeLabels == null ? isReadingAllRoutes : readCount >= MAX_READ_COUNT)) {
             return;
         }
         LongList meterIds = routeLabels == null ? null : tables.findCounterMeters(routeLabels);
@@ -151,6 +154,8 @@ final class CounterReader {
             } else if (statistics.getMeterId() == ageMeterId) {
                 read.asOfRound = markers.findAsOfRound(statistics.getPassedPacketCount(), statistics.getByteCount());
                 hasLiveCounters = read.asOfRound == read.round;
+            } else if (tables.getDormantHops().recordMeter(statistics)) {
+                onDormantFlood.run();
             } else if (tables.hasInlineExits() && read.otherCountsByMeterId.size() <= TableRead.MAX_ITEM_COUNT) {
                 read.otherCountsByMeterId.put(statistics.getMeterId(), statistics.getPassedPacketCount());
             }

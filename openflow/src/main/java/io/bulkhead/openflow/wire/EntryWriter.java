@@ -24,6 +24,7 @@ import io.bulkhead.model.match.Prefixes;
  */
 public final class EntryWriter {
     public static final int IN_PORT = 0xfffffff8;
+    public static final int TABLE_PORT = 0xfffffff9;
     public static final int CONTROLLER_PORT = 0xfffffffd;
 
     /** Accompanies the ID in the field {@link Field#VLAN_VID}. */

@@ -38,6 +38,12 @@ public final class FlowMods {
         return ByteBuffer.wrap(entry).getLong(COOKIE_OFFSET);
     }
 
+    public static byte[] copyWithPriority(byte[] entry, int priority) {
+        byte[] copy = entry.clone();
+        ByteBuffer.wrap(copy).putShort(PRIORITY_OFFSET, (short) priority);
+        return copy;
+    }
+
     public static int getPriority(byte[] entry) {
         return Short.toUnsignedInt(ByteBuffer.wrap(entry).getShort(PRIORITY_OFFSET));
     }

@@ -20,7 +20,7 @@ record Receiver(Endpoint endpoint, SampleFrame sample, long tag) {
     boolean accepts(SwitchNode node, int port, Frame frame) {
         return port == endpoint.port()
                 && node.getId().equals(endpoint.switchId())
-                && Arrays.equals(frame.toByteArray(), padFrame(sample.getDelivered()));
+                && Arrays.equals(SampleFrame.removeQueueMark(frame.toByteArray()), padFrame(sample.getDelivered()));
     }
 
     /** The simulator's frames have 64 bytes. */

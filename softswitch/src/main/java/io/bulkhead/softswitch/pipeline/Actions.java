@@ -90,8 +90,8 @@ final class Actions {
     }
 
     /**
-     * Compiles the actions in a message from {@code startOffset} to {@code endOffset}. Only a packet-out may output to the
-     * TABLE port; anywhere else it would recurse.
+     * Compiles the actions in a message from {@code startOffset} to {@code endOffset}. As in Open vSwitch, an entry may output to
+     * the TABLE port too, but a group may not.
      */
     static long[] compile(byte[] message, int startOffset, int endOffset, GroupTable groups) throws OpenFlowException {
         LongArrayList compiled = new LongArrayList();
@@ -111,7 +111,7 @@ final class Actions {
         int argumentOffset = offset + 4;
         return switch (Bytes.readU16(message, offset)) {
             case OFPAT_OUTPUT ->
-                compileOutput(Bytes.readInt(message, argumentOffset), Messages.getType(message) == Messages.PACKET_OUT);
+                compileOutput(Bytes.readInt(message, argumentOffset), Messages.getType(message) != Messages.GROUP_MOD);
             case OFPAT_GROUP -> compileGroup(Bytes.readInt(message, argumentOffset), groups);
             case OFPAT_SET_FIELD ->
                 compileSetField(message, argumentOffset, offset + Bytes.readU16(message, offset + 2));
@@ -126,12 +126,12 @@ final class Actions {
         };
     }
 
-    private static long compileOutput(int number, boolean isPacketOut) throws OpenFlowException {
+    private static long compileOutput(int number, boolean allowsTable) throws OpenFlowException {
         boolean isValid = (number != 0 && Integer.compareUnsigned(number, OFPort.MAX.getPortNumber()) <= 0)
                 || number == OFPort.IN_PORT.getPortNumber()
                 || number == OFPort.CONTROLLER.getPortNumber()
                 || number == OFPort.ALL.getPortNumber()
-                || (number == OFPort.TABLE.getPortNumber() && isPacketOut);
+                || (number == OFPort.TABLE.getPortNumber() && allowsTable);
         if (!isValid) {
             throw new OpenFlowException(OFBadActionCode.BAD_OUT_PORT);
         }

@@ -53,6 +53,9 @@ public final class Pipeline {
     /** Takes the result of the current frame; null if that is not a single output to a port. */
     private @Nullable CachedFrame recording;
 
+    /** How often an entry has output the current frame to the TABLE port. Only the first does so, which ends any loop. */
+    private int resubmitCount;
+
     public Pipeline(SwitchTables tables, Context context) {
         this.tables = tables;
         this.context = context;
@@ -103,6 +106,7 @@ public final class Pipeline {
         frame.unshareBytes();
         frame.enterSwitch(inPort);
         recording = null;
+        resubmitCount = 0;
         dropReason = DropReason.NO_OUTPUT;
     }
 
@@ -230,7 +234,11 @@ public final class Pipeline {
         if (port == CONTROLLER) {
             context.sendToController(frame, entry);
         } else if (port == TABLE) {
-            runTables(frame, nowNs);
+            if (entry == null || resubmitCount++ == 0) {
+                runTables(frame, nowNs);
+            } else {
+                recordDrop(DropReason.TTL_EXPIRED);
+            }
         } else if (port != frame.getInPort()) {
             // The specification sends a frame back only for an explicit IN_PORT.
             dropReason = null;

@@ -176,6 +176,20 @@ final class ControlChannelTest {
     }
 
     @Test
+    void endsALoopThroughTheTablePort() {
+        fixture.install(
+                createForwardingEntry(1, OFPort.TABLE.getPortNumber()),
+                FACTORY.buildPacketOut()
+                        .setBufferId(OFBufferId.NO_BUFFER)
+                        .setInPort(OFPort.of(1))
+                        .setActions(List.of(outputTo(OFPort.TABLE.getPortNumber())))
+                        .setData(parseHex(UDP_FRAME))
+                        .build());
+
+        assertThat(fixture.getOutcomes()).containsExactly("TTL_EXPIRED");
+    }
+
+    @Test
     void splitsLargeRepliesAndReturnsEachEntryOnce() {
         int count = 3000;
         for (int label = 1; label <= count; label++) {
@@ -270,7 +284,7 @@ final class ControlChannelTest {
                         "BAD_OUT_GROUP"),
                 Arguments.of(
                         buildEntry(0, 1, port, applyActions(setLabel(1 << 20))).build(), "BAD_SET_ARGUMENT"),
-                Arguments.of(createForwardingEntry(1, OFPort.TABLE.getPortNumber()), "BAD_OUT_PORT"),
+                Arguments.of(createForwardingEntry(1, OFPort.ANY.getPortNumber()), "BAD_OUT_PORT"),
                 Arguments.of(createPacketMeter(OFMeterModCommand.ADD, 5, 1, 1), "METER_EXISTS"),
                 Arguments.of(createPacketMeter(OFMeterModCommand.MODIFY, 5, 0, 1), "BAD_RATE"),
                 Arguments.of(

@@ -1,6 +1,7 @@
 package io.bulkhead.lab.dataplane.ovs;
 
 import io.bulkhead.model.network.Network;
+import io.bulkhead.openflow.pipeline.BpfProgram;
 import io.bulkhead.openflow.pipeline.LinkQueues;
 import io.bulkhead.softswitch.link.Wiring;
 import java.io.IOException;
@@ -43,9 +44,11 @@ final class OvsTopology implements AutoCloseable {
         try {
             topology.createNamespaces(directory);
             int domainCount = network.domains().size();
+            Path objectFile =
+                    Files.write(directory.resolve("queues.o"), BpfProgram.encodeObject(LinkQueues.ACCESS_PROGRAM));
             runInParallel(domainCount, topology::createInterfaces);
             runInParallel(network.endpoints().size(), topology.hosts::configureEndpoint);
-            runInParallel(domainCount, topology::createQueues);
+            runInParallel(domainCount, domainIndex -> topology.createQueues(domainIndex, objectFile));
             runInParallel(domainCount, topology::createBridges);
             runInParallel(domainCount, topology::waitUntilLinksAreUp);
             return topology;
@@ -215,7 +218,7 @@ final class OvsTopology implements AutoCloseable {
         runIp(getDomainNamespace(domainIndex), commands);
     }
 
-    private void createQueues(int domainIndex) throws IOException {
+    private void createQueues(int domainIndex, Path objectFile) throws IOException {
         List<String> commands = new ArrayList<>();
         for (int linkEnd : listLinkEnds(domainIndex)) {
             long capacityKbps =
@@ -227,6 +230,7 @@ final class OvsTopology implements AutoCloseable {
             String name = getAccessInterface(endpoint);
             commands.add("qdisc add dev " + name + " clsact");
             commands.add("filter add dev " + name + " ingress bpf direct-action " + LinkQueues.DROP_PROGRAM);
+            commands.add(LinkQueues.createAccessCommand(name, "'" + objectFile.toAbsolutePath() + "'"));
         }
         Command.run(getDomainNamespace(domainIndex).wrapCommand("tc", "-batch", "-"), commands);
     }

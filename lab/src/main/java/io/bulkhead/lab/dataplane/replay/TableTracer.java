@@ -86,7 +86,7 @@ final class TableTracer implements Pipeline.Context {
             int linkEnd = wiring.findLinkEnd(switchIndex, copy.port);
             if (linkEnd == Wiring.NO_LINK_END) {
                 isComplete = isAtEndpoint(copy.port, headers.destination())
-                        && Arrays.equals(copy.frame.toByteArray(), sample.getDelivered());
+                        && Arrays.equals(SampleFrame.removeQueueMark(copy.frame.toByteArray()), sample.getDelivered());
                 break;
             }
             linkIds.add(network.links().get(Wiring.getLinkIndex(linkEnd)).id());

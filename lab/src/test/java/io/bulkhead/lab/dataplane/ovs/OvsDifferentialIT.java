@@ -8,6 +8,7 @@ import io.bulkhead.lab.dataplane.ovs.RandomCase.Input;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.QueueModel;
+import io.bulkhead.model.match.SampleFrame;
 import io.bulkhead.model.network.Domain;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Inventories;
@@ -173,7 +174,11 @@ class OvsDifferentialIT {
         OpenFlowSwitch device = new OpenFlowSwitch(
                 NETWORK.switches().get(0).datapathId(),
                 SwitchLimits.NONE,
-                (port, frame, nowNs) -> expectedOutputs.add(describeOutput(port.getNumber(), frame.toByteArray())));
+                (port, frame, nowNs) -> expectedOutputs.add(describeOutput(
+                        port.getNumber(),
+                        port.getNumber() > NETWORK.links().size()
+                                ? SampleFrame.removeQueueMark(frame.toByteArray())
+                                : frame.toByteArray())));
         SwitchLayout.fromInventory(inventory).get(0).getPorts().forEach(port -> device.addPort(port, 1_000_000));
         DrivenSwitch software = new DrivenSwitch(inventory, connectSoftwareSwitch(device));
         DataPlane softwarePlane = startTerm(software, 1, putRules);
@@ -267,8 +272,11 @@ class OvsDifferentialIT {
         assertThat(bridge.capacity.rejectedRules())
                 .allMatch(rule -> rule.isFull())
                 .anyMatch(rule -> rule.id() instanceof RuleId.SegmentId)
-                // Flows are forwarded without the loopback entry, so it yields to the segments.
-                .filteredOn(rule -> !(rule.id() instanceof RuleId.SegmentId || rule.id() instanceof RuleId.IngressId))
+                // Flows are forwarded without the loopback entry and the deliveries' marks, so those yield to the
+                // segments.
+                .filteredOn(rule -> !(rule.id() instanceof RuleId.SegmentId
+                        || rule.id() instanceof RuleId.IngressId
+                        || rule.id() instanceof RuleId.DeliveryQueueId))
                 .singleElement()
                 .matches(rule -> rule.id() instanceof RuleId.LoopbackId);
         // The table also has the entries that meter a stream's slower receivers.

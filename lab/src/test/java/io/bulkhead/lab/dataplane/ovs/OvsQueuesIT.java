@@ -4,6 +4,7 @@ import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.Lists;
 import io.bulkhead.lab.dataplane.ovs.PacketSocket.CapturedFrame;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.IpProtocol;
@@ -18,6 +19,8 @@ import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
+import io.bulkhead.openflow.pipeline.Frames;
+import io.bulkhead.openflow.pipeline.LinkQueues;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -32,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the order of transmission, which does not depend on the machine's speed as a delay would. */
 @Tag("ovs")
@@ -44,7 +48,9 @@ class OvsQueuesIT {
     private static final int FRAME_BYTES = 1000;
     private static final int BULK_PORT = 1;
     private static final int URGENT_PORT = 2;
-    private static final int LABELLED_PORT_OFFSET = 40;
+    private static final int PORT_OFFSET = 36;
+    private static final int LABEL_BYTES = 4;
+    private static final int LOCAL_ENDPOINT = 2;
     private static final int SOURCE_IP = 0x0a000001;
     private static final int DESTINATION_IP = 0x0a000002;
 
@@ -52,7 +58,10 @@ class OvsQueuesIT {
             List.of(new Domain("north", null, null)),
             List.of(new Switch("near", "north"), new Switch("far", "north")),
             List.of(new Link("link", "near", "far", 100, CAPACITY_KBPS, List.of()).withCapacityKbps(CAPACITY_KBPS)),
-            List.of(new Endpoint("source", "near", SOURCE_IP), new Endpoint("sink", "far", DESTINATION_IP)));
+            List.of(
+                    new Endpoint("source", "near", SOURCE_IP),
+                    new Endpoint("sink", "far", DESTINATION_IP),
+                    new Endpoint("local", "near", DESTINATION_IP + 1)));
     private static final DomainInventory INVENTORY =
             Inventories.split(NETWORK, new Random(1)).domains().get(0);
 
@@ -84,13 +93,39 @@ class OvsQueuesIT {
     void taggedFramesNeverEnterLink() throws IOException {
         List<byte[]> frames = createBacklog(BULK_PORT);
         for (int etherType : List.of(0x8100, 0x88a8)) {
-            frames.add(0, insertHeader(createFrame(URGENT_PORT), etherType, 0x8000));
+            frames.add(0, insertHeader(createFrame(URGENT_PORT), etherType, 0x8000, etherType, 0x8000));
             frames.add(0, insertHeader(createFrame(URGENT_PORT), etherType, 5));
         }
 
         List<Integer> ports = captureOrder(0, 0, frames);
 
         assertThat(ports).hasSize(BULK_FRAME_COUNT + 1).containsOnly(BULK_PORT);
+    }
+
+    /** {@link #captureOrder} finds the port only in a frame without a tag. */
+    @ParameterizedTest
+    @ValueSource(ints = {0x8100, 0x88a8})
+    void priorityTagIsRemovedAndSelectsNoQueue(int etherType) throws IOException {
+        List<byte[]> frames = createBacklog(BULK_PORT);
+        frames.set(BULK_FRAME_COUNT / 2, insertHeader(createFrame(URGENT_PORT), etherType, 0xe000));
+
+        assertThat(captureOrder(7, 0, frames).indexOf(URGENT_PORT)).isEqualTo(BULK_FRAME_COUNT);
+    }
+
+    /** Both flows end at an access port of their own switch, which has the queues of a link. */
+    @ParameterizedTest
+    @CsvSource({"0,7,0,125", "0,4,0,125", "4,7,0,125", "4,0,250,250"})
+    void accessPortServesPrioritiesInOrder(int bulkPriority, int urgentPriority, int minIndex, int maxIndex)
+            throws IOException {
+        List<ByteBuffer> frames = captureFrames(bulkPriority, urgentPriority, createBacklog(URGENT_PORT), true);
+
+        assertThat(frames).hasSize(BULK_FRAME_COUNT + 1);
+        assertThat(Lists.transform(frames, frame -> (int) frame.getShort(PORT_OFFSET))
+                        .indexOf(URGENT_PORT))
+                .isBetween(minIndex, maxIndex);
+        assertThat(frames)
+                .extracting(frame -> frame.getLong(6) >>> Short.SIZE)
+                .containsOnly(Frames.GATEWAY_MAC.getLong());
     }
 
     /** No protocol of the kernel takes this frame. {@link #captureOrder} reads the counter. */
@@ -116,8 +151,15 @@ class OvsQueuesIT {
         return result.put(frame, 12, frame.length - 12).array();
     }
 
-    /** Returns the result of {@link #capturePorts}. */
+    /** Returns the UDP destination ports of the labelled frames, in their order of transmission. */
     private List<Integer> captureOrder(int bulkPriority, int urgentPriority, List<byte[]> frames) throws IOException {
+        return Lists.transform(captureFrames(bulkPriority, urgentPriority, frames, false), frame ->
+                (int) frame.getShort(PORT_OFFSET + LABEL_BYTES));
+    }
+
+    /** With {@code isLocal}, the frames leave by the access port of {@link #LOCAL_ENDPOINT} instead of the link. */
+    private List<ByteBuffer> captureFrames(int bulkPriority, int urgentPriority, List<byte[]> frames, boolean isLocal)
+            throws IOException {
         Optional<String> missingPrerequisite = OvsNetwork.findMissingPrerequisite();
         assumeTrue(missingPrerequisite.isEmpty(), () -> "Skipped: " + missingPrerequisite.orElseThrow());
         try (OvsTopology topology = OvsTopology.build(NETWORK, directory);
@@ -126,8 +168,18 @@ class OvsQueuesIT {
                 BridgeWire wire = new BridgeWire(topology.getManagementSocket(0))) {
             DrivenSwitch bridge = new DrivenSwitch(INVENTORY, wire);
             DataPlane dataPlane = bridge.openDataPlane();
-            putFlow(dataPlane, BULK_PORT, bulkPriority);
-            putFlow(dataPlane, URGENT_PORT, urgentPriority);
+            LegStart start = isLocal
+                    ? new LegStart(
+                            NO_LABEL,
+                            LOCAL_ENDPOINT,
+                            NO_LABEL,
+                            INVENTORY.getEndpoints(LOCAL_ENDPOINT).getSwitchPort())
+                    : new LegStart(NO_LABEL, 1, NO_LABEL, INVENTORY.getLinks(0).getPortA());
+            putFlow(dataPlane, BULK_PORT, bulkPriority, start);
+            putFlow(dataPlane, URGENT_PORT, urgentPriority, start);
+            Command.run(
+                    topology.getDomainNamespace(0).wrapCommand("tc", "-batch", "-"),
+                    LinkQueues.createCommands(OvsTopology.getAccessInterface(LOCAL_ENDPOINT), CAPACITY_KBPS, false));
             dataPlane.start(1, bridge);
             bridge.flushChanges(dataPlane);
 
@@ -135,34 +187,32 @@ class OvsQueuesIT {
             for (byte[] frame : frames) {
                 sender.sendFrame(interfaceIndex, frame);
             }
-            List<Integer> ports = capturePorts(capture);
+            List<ByteBuffer> captured = readFrames(capture, FRAME_BYTES + (isLocal ? 0 : LABEL_BYTES));
             // The controllers take this counter for a fault of the port.
             assertThat(Command.run(topology.getDomainNamespace(0)
                             .wrapCommand("ip", "-json", "-stats", "link", "show", OvsTopology.getAccessInterface(0))))
                     .containsPattern("\"rx\":\\{[^}]*\"dropped\":0,");
-            return ports;
+            return captured;
         }
     }
 
     /** The rate is high enough that the meter passes every frame. */
-    private static void putFlow(DataPlane dataPlane, int port, int priority) {
-        LegStart start =
-                new LegStart(NO_LABEL, 1, NO_LABEL, INVENTORY.getLinks(0).getPortA());
+    private static void putFlow(DataPlane dataPlane, int port, int priority, LegStart start) {
         FlowMatch match = new FlowMatch(0, DESTINATION_IP, IpProtocol.UDP, port);
         dataPlane.putIngress(match, QueueClasses.fromPriority(priority), 100_000, new IngressEntry(1, start), null);
     }
 
-    /** Returns the UDP destination ports of the labelled frames, in their order of transmission. */
-    private static List<Integer> capturePorts(PacketSocket capture) {
-        List<Integer> ports = new ArrayList<>();
+    private static List<ByteBuffer> readFrames(PacketSocket capture, int minLength) {
+        List<ByteBuffer> frames = new ArrayList<>();
         long deadlineNs = System.nanoTime() + DrivenSwitch.TIMEOUT_NS;
-        while (ports.size() <= BULK_FRAME_COUNT && System.nanoTime() < deadlineNs) {
+        while (frames.size() <= BULK_FRAME_COUNT && System.nanoTime() < deadlineNs) {
             CapturedFrame frame = capture.captureFrame();
-            if (frame != null && frame.bytes().limit() > FRAME_BYTES) {
-                ports.add((int) frame.bytes().getShort(LABELLED_PORT_OFFSET));
+            if (frame != null && frame.bytes().limit() >= minLength) {
+                frames.add(ByteBuffer.allocate(frame.bytes().limit())
+                        .put(frame.bytes().duplicate()));
             }
         }
-        return ports;
+        return frames;
     }
 
     private static byte[] createFrame(int port) {

@@ -1,0 +1,24 @@
+# Urgent frames waited behind bulk traffic at an access port
+
+**Found by** a model-made review, on Open vSwitch: one permitted burst of a flow of priority 0 delayed GOOSE by 36 ms at a port of 100 Mbit/s.
+
+**Cause.** The userspace datapath passes no queue to the kernel. A link classifies by a destination address that the pipeline overwrites, but a delivered frame needs its real one. So the setup gave access ports no queues. A flow within one switch also set no queue.
+
+**Fix.** A delivered IP packet of priority 0 to 5 has its queue's address as its source, which the switch writes anyway. An eBPF filter at the port's egress selects the queue by it, and restores the gateway's address. Other frames take queue 1.
+The setup gives access ports the queues of links, and `switch check` requires them on physical ports.
+
+The packet's queue is known at its last switch only by its destination address, so each endpoint and multicast receiver has two more entries. The former entry marks the lowest queue, so a neighbour gains nothing by evading those. A full switch may reject them, and still delivers.
+
+| Other mark | Why not |
+| --- | --- |
+| An outer VLAN tag | It would suit Ethernet streams too. But a port without the filter, as during an upgrade, would deliver frames that no device accepts. |
+| The DSCP | It overwrites what the host sent, and no filter can restore that. |
+| The source address, without restoring it | A station's switch forgets the gateway's address, and floods the packets to it. |
+
+**Upgrade.** A LAN's exit entries wrote the source address, and the entries before them do now. A new leader writes those first, so no packet leaves with its sender's address.
+
+**Cost.** The two entries. A port without the filter shows its devices two further source addresses.
+
+**What remains.** An Ethernet stream is delivered byte for byte, so it has no mark. On Open vSwitch, those of all priorities share queue 1 at an access port.
+
+**Tests.** `AccessPortTest.deliveredPacketHasTheQueueAndTheMarkOfItsClass`; on Open vSwitch, `OvsQueuesIT.accessPortServesPrioritiesInOrder` and `SwitchSetupIT`. No test has a physical port.
