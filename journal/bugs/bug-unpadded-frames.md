@@ -27,4 +27,7 @@ But a model-made tester showed on Open vSwitch that conforming flows then lost p
 
 The first case is inherent in any lower rate.
 
-**Tests.** `QueueAndMeterTest.floodOfUnpaddedFramesStaysWithinReservation` is expected to fail. `MeterChangeTest.unpaddedFramesWithinTheRateAreNotDropped` covers the first case.
+**Since [headroom](../headroom.md).** That covers virtual links. Two cases remain on a full Ethernet link at 60%: unpadded frames, which take twice their metered size, and a neighbour's flood on routes below 50 kbit/s, whose meters have up to 2 kbit/s for rounding and probes.
+Neither was tried again. The ledgers could charge both, but would then refuse flows that fit by the documented rule, which is the sum of their `bandwidth_kbps`. A default of 50% would end the first case, at a sixth of every network's capacity, and leave the second below 8 kbit/s.
+
+**Tests.** `QueueAndMeterTest.floodOfUnpaddedFramesStaysWithinItsShareOfAnEthernetLink` and `QueueAndMeterTest.floodOfASlowRouteStaysWithinItsShareOfAnEthernetLink` are expected to fail. `MeterChangeTest.unpaddedFramesWithinTheRateAreNotDropped` covers the first case of the table.

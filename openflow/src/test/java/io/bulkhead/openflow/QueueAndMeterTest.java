@@ -82,6 +82,22 @@ class QueueAndMeterTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void floodOfASlowRouteStaysWithinItsShareOfAnEthernetLink() {
+        Flood flood = sendFlood(8, true, MIN_FRAME_BYTES, ETHERNET_OVERHEAD_BYTES);
+
+        assertThat(flood.bitsPerSecond()).isLessThanOrEqualTo(getLineShareBits(8));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void floodOfUnpaddedFramesStaysWithinItsShareOfAnEthernetLink() {
+        Flood flood = sendFlood(1000, false, UNPADDED_FRAME_BYTES, ETHERNET_OVERHEAD_BYTES);
+
+        assertThat(flood.bitsPerSecond()).isLessThanOrEqualTo(getLineShareBits(1000));
+    }
+
+    @Test
     void floodOfUnpaddedFramesStaysWithinItsShareOfAVirtualLink() {
         for (int reservedKbps : List.of(16, 240, 1000)) {
             for (boolean isFromNeighbour : List.of(true, false)) {
