@@ -113,6 +113,11 @@ public final class Receivers {
                 : flow.getDestinationsCount() > 0;
     }
 
+    /** Returns the ID that the receiver of {@code flow} has after a change between {@code destination} and {@code destinations}. */
+    public static String getCounterpartId(FlowSpec flow) {
+        return isReceiverId(flow.getId()) ? getRequestId(flow.getId()) : getFlowId(flow.getId(), flow.getDestination());
+    }
+
     /** Returns {@code PacketMatch.receiver} for a stored flow. */
     public static long getTag(FlowSpec flow) {
         return isReceiverId(flow.getId()) ? computeTag(flow.getDestination()) : 0;

@@ -70,6 +70,12 @@ class BystanderTest {
     }
 
     @Test
+    void urgentFlowThatNeedsAnAbsentDomainDelaysNoUnrelatedUpdateOfANewLeader() {
+        assertThat(measureMsAfterFailover(Map.of(), true, true))
+                .isLessThan(measureMsAfterFailover(Map.of(), false, true) + TOLERANCE_MS);
+    }
+
+    @Test
     void absentDomainDelaysNoUpdateThroughANewLeaderOfItsRegion() {
         assertThat(measureMsAfterFailover(REGION, true))
                 .isLessThan(measureMsAfterFailover(REGION, false) + TOLERANCE_MS);
@@ -92,6 +98,11 @@ class BystanderTest {
     }
 
     private static long measureMsAfterFailover(Map<String, String> regionIds, boolean isDomainAbsent) {
+        return measureMsAfterFailover(regionIds, isDomainAbsent, false);
+    }
+
+    private static long measureMsAfterFailover(
+            Map<String, String> regionIds, boolean isDomainAbsent, boolean hasUrgentFlow) {
         ChainFixture fixture = createFixture(regionIds);
         fixture.putFlow(fixture.createFlow("b", "f"), 1_000);
         if (isDomainAbsent) {
@@ -101,6 +112,9 @@ class BystanderTest {
         group.injectFault(Group.Fault.KILL, 500 * MS, true);
         // The election takes a random time of up to 400 ms, which is more than the tolerance.
         fixture.measureMsUntil(group::hasReachableLeader);
+        if (hasUrgentFlow) {
+            fixture.putFlow(fixture.createFlow("b", "f").setPriority(7), 0);
+        }
         return measureInstallationMs(fixture, regionIds.isEmpty() ? "e" : "h");
     }
 

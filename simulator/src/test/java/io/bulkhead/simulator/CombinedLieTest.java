@@ -193,7 +193,7 @@ class CombinedLieTest {
                     (replies, index) -> fixture.liar.getScript(id).sendReport(replies.addLostHolds(flowKey)));
         }
 
-        assertThat(measureRerouteMs(fixture, flow)).isLessThan(2 * DEADLINE_MS + REROUTE_MS);
+        assertThat(measureRerouteMs(fixture, flow)).isLessThan(DEADLINE_MS * 5 / 4 + REROUTE_MS);
         assertThat(fixture.isRoutedThrough(flow, "b")).isTrue();
     }
 

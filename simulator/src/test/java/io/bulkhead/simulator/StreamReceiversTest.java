@@ -122,6 +122,40 @@ class StreamReceiversTest {
                 .allSatisfy(id -> assertThat(getRecord(id).getState()).isEqualTo(FlowState.DELETED));
     }
 
+    /** Each form has its own tag, so every instant has a packet for both. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changeBetweenDestinationAndDestinationsLosesAndRepeatsNoPacket(boolean hasRegions) {
+        for (String receiver : List.of(NEIGHBOUR, LOCAL, BEHIND_B)) {
+            createFixture(hasRegions, TREE);
+            FlowSpec several = createStream(receiver, BEHIND_C).build();
+            stream = several;
+            FlowSpec single = fixture.putFlow(createStream().setDestination(receiver), 1_000);
+            IntList counts = new IntArrayList();
+            fixture.repeatTask(2, () -> {
+                int number = counts.size();
+                counts.add(0);
+                for (FlowSpec flow : List.of(single, getFlow(receiver))) {
+                    fixture.fabric.sendPacket(
+                            FlowKey.of(flow),
+                            (wires, outcome) -> counts.set(
+                                    number, counts.getInt(number) + (outcome.equals(Packet.DELIVERED) ? 1 : 0)));
+                }
+            });
+
+            fixture.putFlow(several.toBuilder(), 1_000);
+            assertHealthy(receiver, BEHIND_C);
+            assertThat(fixture.getRecord(single).getState()).isEqualTo(FlowState.DELETED);
+            fixture.putFlow(single.toBuilder(), 6_000);
+
+            assertThat(getRecord(receiver).getState()).isEqualTo(FlowState.DELETED);
+            assertThat(fixture.getRecord(single).getState()).isEqualTo(FlowState.INSTALLED);
+            assertThat(Set.copyOf(counts.subList(0, counts.size() - 5)))
+                    .as(receiver)
+                    .containsOnly(1);
+        }
+    }
+
     @Test
     void refusedReceiverDoesNotDelayTheOthers() {
         createFixture(false, TREE);

@@ -11,6 +11,8 @@ import io.bulkhead.model.PathPolicies;
 import io.bulkhead.model.PathPolicy;
 import io.bulkhead.model.Protection;
 import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.Receivers;
+import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressPath;
@@ -340,8 +342,28 @@ public final class IngressUpdater {
             return reject(Rejection.FAILED_KEPT_VERSION);
         }
         flows.replacePaths(flow, List.copyOf(paths), revision);
+        removeEarlierCounterpart(flow);
         adoptedCount++;
         return true;
+    }
+
+    /**
+     * After a change between {@code destination} and {@code destinations}, two flows have one receiver. They share an ingress entry,
+     * so one change of it moves the receiver, and none of its packets is lost or repeated.
+     */
+    private void removeEarlierCounterpart(IngressFlow flow) {
+        if (!PacketMatches.isStream(flow.getSpec())) {
+            return;
+        }
+        String destination = flow.getSpec().getDestination();
+        IngressFlow other = flows.findFlow(
+                flow.match.withReceiver(flow.match.getReceiver() == 0 ? Receivers.computeTag(destination) : 0));
+        if (other != null
+                && other.getSpec().getDestination().equals(destination)
+                && !other.hasProvisionalKey()
+                && other.request.getRevision() < flow.request.getRevision()) {
+            flows.removeFlow(other.key);
+        }
     }
 
     public boolean canAdopt(IngressFlow flow, FlowPath path) {

@@ -8,7 +8,10 @@ import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.controller.parent.state.Validity;
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Receivers;
+import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.protocol.ChangeCause;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
@@ -24,6 +27,8 @@ final class Reconciler {
         CAPACITY,
         UPDATE
     }
+
+    private static final long COUNTERPART_POLL_INTERVAL_NS = 50_000_000;
 
     /** A flow that depended on its source domain's answer, in one generation. */
     private record Wait(Flow flow, int generation, long epoch, long startNs) {}
@@ -115,7 +120,9 @@ final class Reconciler {
     private Need advanceFlow(Flow flow, FlowTask task, long nowNs) {
         if (flow.isDeleteRequested()) {
             context.window.releaseSlot(task);
-            if (flow.getState() != FlowState.DELETED) {
+            if (servesPendingCounterpart(flow)) {
+                context.schedule.postponeFlow(flow, nowNs + COUNTERPART_POLL_INTERVAL_NS);
+            } else if (flow.getState() != FlowState.DELETED) {
                 flow.getDirections().forEach(committer::sendRemoval);
                 confirmUnsentRemovals(flow, task);
                 waits.add(new Wait(flow, task.generation, flow.getEpoch(), nowNs), nowNs);
@@ -169,6 +176,22 @@ final class Reconciler {
             return PinnedPaths.listLostPaths(flow).isEmpty() ? Need.NONE : Need.UPDATE;
         }
         return Need.UPDATE;
+    }
+
+    /**
+     * Returns whether a put has only changed the form of the receiver of {@code flow}, and the new form has no result yet.
+     * The source removes {@code flow} when it commits that one.
+     */
+    private boolean servesPendingCounterpart(Flow flow) {
+        FlowSpec spec = flow.getSpec();
+        if (flow.getPaths().isEmpty() || !flow.isVisible() || !Receivers.isOmitted(spec)) {
+            return false;
+        }
+        Flow counterpart = context.parent.flows().findById(Receivers.getCounterpartId(spec));
+        return counterpart != null
+                && !counterpart.isDeleteRequested()
+                && counterpart.getState() == FlowState.PENDING
+                && PacketMatches.haveSameMatch(spec, counterpart.getSpec());
     }
 
     /**
