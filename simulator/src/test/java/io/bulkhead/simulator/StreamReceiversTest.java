@@ -122,6 +122,23 @@ class StreamReceiversTest {
                 .allSatisfy(id -> assertThat(getRecord(id).getState()).isEqualTo(FlowState.DELETED));
     }
 
+    /** The delete of the second receiver waits for that of the first, which the last put supersedes. */
+    @Test
+    void deleteThatWaitsForASupersededReceiverEnds() {
+        createFixture(false, TREE);
+        fixture.putFlow(createStream(BEHIND_C), 1_000);
+        fixture.cluster.getGroup("a").injectFault(Group.Fault.PAUSE, 8_000 * MS, true);
+        String source = getEndpointId("e", 1);
+        String omitted = getEndpointId("b", 0);
+        fixture.putFlow(createStream(omitted).setSource(source), 1_000);
+        fixture.putFlow(createStream(BEHIND_B).setSource(source), 1_000);
+
+        stream = fixture.putFlow(createStream(BEHIND_B, BEHIND_C).setSource(source), 20_000);
+
+        assertThat(getRecord(omitted).getState()).isEqualTo(FlowState.DELETED);
+        assertHealthy(BEHIND_B, BEHIND_C);
+    }
+
     /** Each form has its own tag, so every instant has a packet for both. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

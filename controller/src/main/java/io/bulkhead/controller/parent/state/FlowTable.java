@@ -116,14 +116,15 @@ public final class FlowTable {
                 && supersededIds.contains(flow.getSpec().getId());
     }
 
-    /** Returns the other flows of the same request whose deletes are pending, such as the receivers that a put has omitted. */
-    public List<Flow> listOtherPendingDeletes(Flow flow) {
+    /** Returns whether an earlier revision of the same request has a pending delete, such as that of a receiver that it has omitted. */
+    public boolean hasEarlierPendingDelete(Flow flow) {
         String requestId = Receivers.getRequestId(flow.getSpec().getId());
-        return flow.isVisible() && receiversByRequestId.containsKey(requestId)
-                ? listByRequestId(requestId).stream()
-                        .filter(other -> other != flow && other.isDeleteRequested && other.state != FlowState.DELETED)
-                        .toList()
-                : List.of();
+        return flow.isVisible()
+                && receiversByRequestId.containsKey(requestId)
+                && listByRequestId(requestId).stream()
+                        .anyMatch(other -> other.isDeleteRequested
+                                && other.state != FlowState.DELETED
+                                && other.getRevision() < flow.getRevision());
     }
 
     /** Returns whether a switch may still forward the packets of {@code direction} for a flow that is being deleted. */

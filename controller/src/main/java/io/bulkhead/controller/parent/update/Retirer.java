@@ -9,6 +9,7 @@ import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.PathPolicies;
 import io.bulkhead.model.QueueModel;
+import io.bulkhead.model.Receivers;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.IngressStatus;
@@ -105,20 +106,17 @@ final class Retirer {
         if (flow.isDeleteRequested()
                 && flow.getState() != FlowState.DELETED
                 && flow.getDirections().stream().allMatch(Flow::isRemoved)
-                && !flows.hasPredecessor(flow)) {
-            List<Flow> otherDeletes = flows.listOtherPendingDeletes(flow);
-            if (otherDeletes.stream().anyMatch(other -> other.getRevision() < flow.getRevision())) {
-                return;
-            }
+                && !flows.hasPredecessor(flow)
+                && !flows.hasEarlierPendingDelete(flow)) {
             context.requests.completeDelete(flow);
-            otherDeletes.stream()
-                    .filter(other -> other.getRevision() > flow.getRevision())
-                    .forEach(this::completeDelete);
-            Flow successor =
-                    flow.isVisible() ? null : flows.findById(flow.getSpec().getId());
-            if (successor != null && successor.getState() != FlowState.DELETED) {
-                context.schedule.scheduleFlow(successor);
-                completeDelete(successor);
+            // Any flow of the request may have waited for this one, also before a put superseded it.
+            String id = flow.getSpec().getId();
+            for (Flow other : flows.listByRequestId(Receivers.getRequestId(id))) {
+                if (other.getState() != FlowState.DELETED
+                        && other.getSpec().getId().equals(id)) {
+                    context.schedule.scheduleFlow(other);
+                }
+                completeDelete(other);
             }
         }
     }
