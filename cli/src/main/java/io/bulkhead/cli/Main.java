@@ -121,6 +121,7 @@ public final class Main {
 
     /** A PrintWriter throws no exception, so a full disk would otherwise truncate the output silently. */
     private static int executeCommand(ParseResult parseResult) {
+        rejectUndecodedArguments(parseResult);
         int exitCode = new CommandLine.RunLast().execute(parseResult);
         CommandLine root = parseResult.commandSpec().commandLine();
         if (root.getOut().checkError()) {
@@ -128,6 +129,17 @@ public final class Main {
             return CommandLine.ExitCode.SOFTWARE;
         }
         return exitCode;
+    }
+
+    /** The JVM decodes its arguments in the locale's character set, and replaces every other byte. */
+    private static void rejectUndecodedArguments(ParseResult parseResult) {
+        for (String argument : parseResult.expandedArgs()) {
+            if (argument.indexOf('\ufffd') >= 0) {
+                throw new CommandLine.ParameterException(
+                        parseResult.commandSpec().commandLine(),
+                        "argument '" + argument + "' is not valid in the locale's character set; set LC_ALL=C.UTF-8");
+            }
+        }
     }
 
     static final class ManifestVersion implements IVersionProvider {

@@ -2,10 +2,14 @@ package io.bulkhead.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.bulkhead.cli.TestDeployment.Result;
+import io.bulkhead.client.ApiException;
+import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.client.ClientConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -15,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +45,7 @@ final class ScriptedGatewayTest {
     private static final String CONFLICT =
             "{'results': [{'id': 'f1', 'status': 412, 'problem': {'status': 412, 'detail': 'at revision 3'}}]}";
 
-    /** By path: the next responses, of which the last repeats. Any other path gets 404. */
+    /** By path: the next responses, of which the last repeats. Three digits are a status. Any other path gets 404. */
     private final Map<String, List<String>> responses = new ConcurrentHashMap<>();
 
     private final List<String> requests = new CopyOnWriteArrayList<>();
@@ -66,7 +71,8 @@ final class ScriptedGatewayTest {
             conditions.addAll(exchange.getRequestHeaders().getOrDefault("If-Match", List.of()));
             List<String> script = responses.get(exchange.getRequestURI().getPath());
             String body = script == null ? "{}" : script.size() > 1 ? script.remove(0) : script.get(0);
-            exchange.sendResponseHeaders(script == null ? 404 : 200, 0);
+            exchange.sendResponseHeaders(
+                    script == null ? 404 : body.matches("[0-9]{3}") ? Integer.parseInt(body) : 200, 0);
             exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
             exchange.close();
         });
@@ -245,6 +251,43 @@ final class ScriptedGatewayTest {
                     .asString()
                     .containsSubsequence(
                             "delete", "f2", "\"if_revision\":8", "put", "\"bandwidth_kbps\":1,", "\"if_revision\":7");
+        }
+    }
+
+    @Test
+    void importThatSkipsInvalidRowsChangesNothingIfLaterRowsCannotBeRead() throws IOException {
+        setResponses("/v1/flows", createPage());
+        Path sheet = Files.writeString(
+                writeSheet(), "f2,\"a\" x,b,udp,2,2,1\nf3,a,b,udp,3,2,1\n", StandardOpenOption.APPEND);
+
+        Result result = runCommand("flow import --skip-invalid " + sheet);
+
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.output()).contains("line 3", "nothing was imported");
+        assertThat(listBatches()).isEmpty();
+    }
+
+    @Test
+    void argumentThatTheLocaleCannotDecodeChangesNothing() {
+        Result result = runCommand(PUT + " --description M\ufffd\ufffdnster");
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.output()).contains("LC_ALL");
+        assertThat(requests).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"429", "503"})
+    void clientReportsOverloadOnlyIfNoAttemptMayHaveTakenEffect(String firstStatus) throws IOException {
+        setResponses("/v1/flows/f1", firstStatus, "429");
+        ClientConfig config = ClientConfig.readFile(directory.resolve("client.json"));
+        String url = config.urls().get(0);
+
+        try (BulkheadClient client =
+                new BulkheadClient(new ClientConfig(List.of(url, url), "secret", config.caFile()), Duration.ZERO)) {
+            assertThatIOException()
+                    .isThrownBy(() -> client.deleteFlow("f1"))
+                    .matches(error -> (error instanceof ApiException) == firstStatus.equals("429"));
         }
     }
 

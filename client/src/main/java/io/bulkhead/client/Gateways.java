@@ -90,7 +90,18 @@ final class Gateways implements AutoCloseable {
             Duration readTimeout,
             UnaryOperator<Request.Builder> customizer)
             throws IOException {
-        OkHttpClient client = createHttpClient(readTimeout);
+        // The changes that were sent and not answered with 429. OkHttp also repeats a request by itself.
+        AtomicInteger unresolvedCount = new AtomicInteger();
+        OkHttpClient client = createHttpClient(readTimeout)
+                .newBuilder()
+                .addNetworkInterceptor(chain -> {
+                    int count = chain.request().method().equals("GET") ? 0 : 1;
+                    unresolvedCount.addAndGet(count);
+                    Response response = chain.proceed(chain.request());
+                    unresolvedCount.addAndGet(response.code() == 429 ? -count : 0);
+                    return response;
+                })
+                .build();
         long startNs = System.nanoTime();
         IOException transientFailure = null;
         for (int attemptCount = 1; ; attemptCount++) {
@@ -119,12 +130,20 @@ final class Gateways implements AutoCloseable {
                     throw failure;
                 }
                 if (Duration.ofNanos(System.nanoTime() - startNs).compareTo(retryTimeout) >= 0) {
-                    throw transientFailure;
+                    throw unresolvedCount.get() > 0 ? maskOverload(transientFailure) : transientFailure;
                 }
                 transientFailure = null;
                 sleepBeforeRetry(delayMs);
             }
         }
+    }
+
+    /** A 429 would say that the request has changed nothing. */
+    private static IOException maskOverload(IOException failure) {
+        return failure instanceof ApiException error && error.getProblem().status() == 429
+                ? new IOException(
+                        "an earlier attempt may have taken effect; the last one failed: " + error.getMessage(), error)
+                : failure;
     }
 
     static boolean isTransient(IOException failure) {

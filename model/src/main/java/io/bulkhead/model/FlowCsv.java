@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVPrinter;
@@ -27,6 +28,8 @@ final class FlowCsv {
     private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
     private static final int MAX_HEADER_LINE_NUMBER = 50;
     private static final Pattern LIST_SEPARATOR = Pattern.compile("[|,;\\s]+");
+
+    private static final Pattern NUMBER_WITH_COMMA = Pattern.compile("[0-9.]+,[0-9.]+");
 
     /** The lookbehind tries a run of spaces only from its start, which keeps the time linear. */
     private static final Pattern SURROUNDING_SPACE = Pattern.compile("^[\\s\\h]+|(?<![\\s\\h])[\\s\\h]++$");
@@ -108,12 +111,12 @@ final class FlowCsv {
                                 "the last row has " + cells.size() + " of " + headings.size()
                                         + " cells and no line end, so the file may be truncated; end the row if it is complete");
                     } else {
-                        readRow(rowLineNumber, cells);
+                        readRow(rowLineNumber, cells, header.delimiter());
                     }
                 }
             }
         } catch (UncheckedIOException e) {
-            sheet.addError(lineNumber, "a quoted cell is not closed, or has text after its closing quote");
+            sheet.addFatalError(lineNumber, "a quoted cell is not closed, or has text after its closing quote");
         }
         return sheet;
     }
@@ -210,8 +213,34 @@ final class FlowCsv {
         }
     }
 
-    private void readRow(long lineNumber, List<String> cells) {
-        if (cells.stream().skip(headings.size()).anyMatch(cell -> !cell.isEmpty())) {
+    /** Returns whether a surplus empty cell may come from an unquoted delimiter in one value, which has shifted the later ones. */
+    private boolean mayBeShifted(List<String> cells, String delimiter) {
+        return cells.size() > headings.size()
+                && IntStream.range(0, headings.size() - 1).anyMatch(index -> maySplitValue(cells, index, delimiter));
+    }
+
+    private boolean maySplitValue(List<String> cells, int index, String delimiter) {
+        FlowColumn column = columnsByIndex.get(index);
+        String value = cells.get(index) + delimiter + cells.get(index + 1);
+        if (cells.get(index).isEmpty()
+                || cells.get(index + 1).isEmpty()
+                || (column != null
+                        && !isValidCell(column, value)
+                        && !NUMBER_WITH_COMMA.matcher(value).matches())) {
+            return false;
+        }
+        return columnsByIndex.entrySet().stream()
+                .filter(later -> later.getKey() > index)
+                .allMatch(later -> {
+                    String cell = cells.get(later.getKey() + 1);
+                    return cell.isEmpty()
+                            ? !later.getValue().field().isRequired()
+                            : isValidCell(later.getValue(), cell);
+                });
+    }
+
+    private void readRow(long lineNumber, List<String> cells, String delimiter) {
+        if (cells.stream().skip(headings.size()).anyMatch(cell -> !cell.isEmpty()) || mayBeShifted(cells, delimiter)) {
             sheet.addError(
                     lineNumber,
                     "the row has " + cells.size() + " cells and the header has " + headings.size()

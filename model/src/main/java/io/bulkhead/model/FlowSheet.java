@@ -109,6 +109,7 @@ public final class FlowSheet {
     private final Map<String, Row> rowsById = new HashMap<>();
     private final MatchIndex<Row> rowsByMatch = new MatchIndex<>();
     private final Map<String, FlowSpec> storedSpecsById;
+    private boolean hasUnreadRows;
 
     FlowSheet(Map<String, FlowSpec> storedSpecsById) {
         this.storedSpecsById = storedSpecsById;
@@ -120,6 +121,11 @@ public final class FlowSheet {
 
     public List<RowError> getErrors() {
         return List.copyOf(errors);
+    }
+
+    /** Returns whether an error has ended the reading, so that later rows are neither valid nor invalid. */
+    public boolean hasUnreadRows() {
+        return hasUnreadRows;
     }
 
     /** Returns the header cells that name no field, such as a column of comments. */
@@ -159,6 +165,11 @@ public final class FlowSheet {
 
     void addError(long lineNumber, String message) {
         errors.add(new RowError(lineNumber, message));
+    }
+
+    void addFatalError(long lineNumber, String message) {
+        addError(lineNumber, message);
+        hasUnreadRows = true;
     }
 
     void addIgnoredColumn(String name) {

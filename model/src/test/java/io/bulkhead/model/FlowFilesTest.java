@@ -381,6 +381,25 @@ class FlowFilesTest {
         assertThat(directory.resolve("flows.csv")).hasContent(HEADER + ROW);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "description; 256,100,000,; false",
+                "# notes; 2,5,20,; false",
+                "exclude_domains,description; 256,20000,carrier-3,carrier-5,; false",
+                "description; 256,20000,feeder,; true",
+                "description; 256,20000,,; true"
+            })
+    void surplusEmptyCellIsAnErrorIfAValueMayHaveBeenSplit(String lastHeadings, String lastCells, boolean isValid)
+            throws IOException {
+        FlowSheet sheet =
+                parseSheet(REQUIRED_HEADER + "," + lastHeadings + "\nf1,a,b,udp,4713," + lastCells + "\n", Format.CSV);
+
+        assertThat(sheet.getRows()).hasSize(isValid ? 1 : 0);
+        assertThat(sheet.getErrors()).allMatch(error -> error.message().contains("quote each value"));
+    }
+
     private static FlowSheet parseSheet(String text, Format format) throws IOException {
         return FlowFiles.readSheet(new ByteArrayInputStream(text.getBytes(UTF_8)), format, Map.of());
     }

@@ -1,6 +1,7 @@
 package io.bulkhead.cli.api;
 
 import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -94,6 +95,10 @@ final class FlowImportCommand extends ApiCommand {
         FlowSheet sheet = FlowFiles.readSheet(file, Maps.transformValues(storedFlows, StoredFlow::spec));
         if (sheet.getRows().isEmpty() && sheet.getErrors().isEmpty()) {
             throw new IOException(file + ": the file has no flows");
+        }
+        if (skipInvalid && sheet.hasUnreadRows()) {
+            throw new IOException(file + ": " + Iterables.getLast(sheet.getErrors())
+                    + "; the later rows cannot be read, so nothing was imported");
         }
         if (!sheet.getIgnoredColumns().isEmpty()) {
             printMessage("Warning: ignoring the unknown columns " + String.join(", ", sheet.getIgnoredColumns()));
