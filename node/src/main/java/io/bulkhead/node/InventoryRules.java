@@ -39,8 +39,9 @@ enum InventoryRules {
         }
 
         @Override
-        InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
-            return ParentUsage.read(ParentInventory.parseFrom(inventory), store);
+        InventoryUsage readUsage(ByteString present, ByteString next, StoreContents store)
+                throws InvalidProtocolBufferException {
+            return ParentUsage.read(ParentInventory.parseFrom(present), ParentInventory.parseFrom(next), store);
         }
 
         @Override
@@ -58,8 +59,10 @@ enum InventoryRules {
         }
 
         @Override
-        List<Write> listCleanupWrites(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
-            return ParentCleanup.listWrites(ParentInventory.parseFrom(inventory), store);
+        List<Write> listCleanupWrites(ByteString former, ByteString inventory, StoreContents store)
+                throws InvalidProtocolBufferException {
+            return ParentCleanup.listWrites(
+                    ParentInventory.parseFrom(former), ParentInventory.parseFrom(inventory), store);
         }
 
         @Override
@@ -83,8 +86,9 @@ enum InventoryRules {
         }
 
         @Override
-        InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
-            return DomainUsage.read(DomainInventory.parseFrom(inventory), store);
+        InventoryUsage readUsage(ByteString present, ByteString next, StoreContents store)
+                throws InvalidProtocolBufferException {
+            return DomainUsage.read(DomainInventory.parseFrom(present), DomainInventory.parseFrom(next), store);
         }
 
         @Override
@@ -95,7 +99,8 @@ enum InventoryRules {
         }
 
         @Override
-        List<Write> listCleanupWrites(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
+        List<Write> listCleanupWrites(ByteString former, ByteString inventory, StoreContents store)
+                throws InvalidProtocolBufferException {
             return DomainCleanup.listWrites(DomainInventory.parseFrom(inventory), store);
         }
 
@@ -134,13 +139,15 @@ enum InventoryRules {
     abstract List<InventoryChange> compareInventories(ByteString previous, ByteString next)
             throws InvalidProtocolBufferException;
 
-    abstract InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException;
+    /** Returns the elements of {@code present} that flows would still need after a change to {@code next}. */
+    abstract InventoryUsage readUsage(ByteString present, ByteString next, StoreContents store)
+            throws InvalidProtocolBufferException;
 
     /** Returns the numbers of the links that have no reservable rate, by their IDs. */
     abstract Map<String, Integer> indexUnlimitedLinks(ByteString inventory) throws InvalidProtocolBufferException;
 
-    /** Returns the writes after which {@code store} names no element that {@code inventory} lacks. */
-    abstract List<Write> listCleanupWrites(ByteString inventory, StoreContents store)
+    /** Returns the writes after which {@code store}, written with {@code former}, names no element that {@code inventory} lacks. */
+    abstract List<Write> listCleanupWrites(ByteString former, ByteString inventory, StoreContents store)
             throws InvalidProtocolBufferException;
 
     abstract long getRevision(ByteString inventory) throws InvalidProtocolBufferException;
@@ -152,7 +159,7 @@ enum InventoryRules {
         try {
             Map<String, Integer> links = indexUnlimitedLinks(inventory);
             if (!links.isEmpty()) {
-                InventoryUsage usage = readUsage(inventory, store);
+                InventoryUsage usage = readUsage(inventory, inventory, store);
                 links.forEach((id, number) -> reply.putUnlimitedLinksKbps(id, usage.getReservedKbps(number)));
             }
         } catch (InvalidProtocolBufferException e) {
@@ -198,7 +205,7 @@ enum InventoryRules {
             if (disruptive.isEmpty()) {
                 return null;
             }
-            InventoryUsage usage = readUsage(present, store.get());
+            InventoryUsage usage = readUsage(present, apply.getInventory(), store.get());
             String conflicts = disruptive.stream()
                     .filter(change -> selectNumbers(usage, change.kind()).get(change.number()))
                     .limit(MAX_LISTED_CONFLICTS)

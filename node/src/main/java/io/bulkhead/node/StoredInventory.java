@@ -1,6 +1,5 @@
 package io.bulkhead.node;
 
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -32,8 +31,11 @@ final class StoredInventory {
 
     private static final long KEY = 0;
 
-    /** The hash of the inventory for which the records were last cleaned. It spares a failover that scan. */
+    /** Earlier releases stored only a hash of the cleaned inventory. */
     private static final long CLEANED_HASH_KEY = 1;
+
+    /** The inventory for which the records were last cleaned. It spares a failover that scan, and shows what has changed since a backup. */
+    private static final long CLEANED_KEY = 2;
 
     /** What a controller is built from. {@code store} names no element that {@code inventory} lacks. */
     record Contents(ByteString inventory, StoreContents store) {}
@@ -81,16 +83,17 @@ final class StoredInventory {
             inventory =
                     selectNewest(BytesValue.of(rules.setRevision(inventory, 1)).toByteString());
         }
-        BytesValue hash = BytesValue.of(ByteString.copyFrom(
-                Hashing.sha256().hashBytes(inventory.asReadOnlyByteBuffer()).asBytes()));
-        if (hash.toByteString().equals(store.getTable(TABLE).get(CLEANED_HASH_KEY))) {
+        ByteString cleaned = store.getTable(TABLE).get(CLEANED_KEY);
+        ByteString former = decodeInventory(cleaned != null ? cleaned : stored, inventory);
+        if (cleaned != null && former.equals(inventory)) {
             return new Contents(inventory, store);
         }
-        List<Write> writes = new ArrayList<>(rules.listCleanupWrites(inventory, store));
+        List<Write> writes = new ArrayList<>(rules.listCleanupWrites(former, inventory, store));
         if (!writes.isEmpty()) {
             LOG.info("Cleaning {} records that name elements which the inventory lacks", writes.size());
         }
-        writes.add(new Write(TABLE, CLEANED_HASH_KEY, hash));
+        writes.add(new Write(TABLE, CLEANED_HASH_KEY, null));
+        writes.add(new Write(TABLE, CLEANED_KEY, BytesValue.of(inventory)));
         if (rules.getRevision(inventory) > 0) {
             writes.add(createWrite(inventory));
         }
@@ -98,10 +101,14 @@ final class StoredInventory {
         return new Contents(inventory, new PatchedStore(store, writes));
     }
 
+    private static ByteString decodeInventory(@Nullable ByteString value, ByteString fallback)
+            throws InvalidProtocolBufferException {
+        return value == null ? fallback : BytesValue.parseFrom(value).getValue();
+    }
+
     /** Takes a committed value of the store. */
     synchronized ByteString selectNewest(@Nullable ByteString stored) throws InvalidProtocolBufferException {
-        ByteString inventory =
-                stored == null ? newest : BytesValue.parseFrom(stored).getValue();
+        ByteString inventory = decodeInventory(stored, newest);
         if (!inventory.equals(newest) && rules.getRevision(inventory) >= rules.getRevision(newest)) {
             newest = inventory;
             isFileStale = true;

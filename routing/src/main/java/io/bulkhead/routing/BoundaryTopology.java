@@ -245,6 +245,14 @@ public final class BoundaryTopology {
         return number >= 0 && number < endpoints.length ? endpoints[number] : null;
     }
 
+    /** Returns whether {@code other}, an endpoint of another inventory of this group, has the same number and child here. */
+    public boolean hasUnmovedEndpoint(EndpointEntry other) {
+        EndpointEntry endpoint = findEndpoint(other.getId());
+        return endpoint != null
+                && endpoint.getNumber() == other.getNumber()
+                && endpoint.getDomain() == other.getDomain();
+    }
+
     public EndpointEntry getEndpoint(String id) {
         return Objects.requireNonNull(findEndpoint(id), () -> "unknown endpoint " + id);
     }

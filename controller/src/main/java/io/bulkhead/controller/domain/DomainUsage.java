@@ -15,6 +15,7 @@ import io.bulkhead.replication.StoreContents;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -23,10 +24,16 @@ public final class DomainUsage {
     private DomainUsage() {}
 
     public static InventoryUsage read(DomainInventory inventory, StoreContents store) {
+        return read(inventory, inventory, store);
+    }
+
+    /** Omits the pending removals that a change to {@code next} completes. */
+    public static InventoryUsage read(DomainInventory inventory, DomainInventory next, StoreContents store) {
         InventoryUsage usage = new InventoryUsage();
         Long2LongOpenHashMap ratesByLeg = new Long2LongOpenHashMap();
         addHops(store, usage, ratesByLeg);
         addIngressLegs(store, ratesByLeg);
+        addRemovals(inventory, next, store, usage, ratesByLeg);
         for (long legId : ratesByLeg.keySet()) {
             if (store.getTable(DOMAIN_TABLE_LEGS.getNumber()).containsKey(legId)) {
                 StoredLeg leg = StoreTables.readRecord(store, DOMAIN_TABLE_LEGS, legId, StoredLeg.parser());
@@ -76,16 +83,42 @@ public final class DomainUsage {
         }
     }
 
+    /**
+     * Only its ingress switch can confirm a removal, so the paths leave with that switch. A switch that stays may still forward,
+     * so it keeps its endpoints too: the parent completes the delete of a flow whose source has left.
+     */
+    private static void addRemovals(
+            DomainInventory inventory,
+            DomainInventory next,
+            StoreContents store,
+            InventoryUsage usage,
+            Long2LongOpenHashMap ratesByLeg) {
+        BitSet removedSwitches = new BitSet();
+        inventory.getSwitchesList().forEach(entry -> removedSwitches.set(entry.getNumber()));
+        next.getSwitchesList().forEach(entry -> removedSwitches.clear(entry.getNumber()));
+        BitSet forwardingSwitches = new BitSet();
+        for (StoredRemoval removal :
+                StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_REMOVALS, StoredRemoval.parser())) {
+            if (removal.getRetiringPathsCount() > 0 && !removedSwitches.get(removal.getIngressSwitch())) {
+                removal.getRetiringPathsList().forEach(path -> ratesByLeg.addTo(path.getLegId(), 0));
+                forwardingSwitches.set(removal.getIngressSwitch());
+            }
+        }
+        BitSet keptEndpoints = new BitSet();
+        next.getEndpointsList().forEach(endpoint -> keptEndpoints.set(endpoint.getNumber()));
+        for (AccessPort endpoint : inventory.getEndpointsList()) {
+            if (forwardingSwitches.get(endpoint.getSwitchNumber()) && !keptEndpoints.get(endpoint.getNumber())) {
+                usage.endpoints().set(endpoint.getNumber());
+            }
+        }
+    }
+
     /** A silent switch may still send on a retiring path. */
     private static void addIngressLegs(StoreContents store, Long2LongOpenHashMap ratesByLeg) {
         for (StoredIngress ingress :
                 StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_INGRESSES, StoredIngress.parser())) {
             ingress.getPathsList().forEach(path -> ratesByLeg.addTo(path.getLegId(), path.getBandwidthKbps()));
             ingress.getRetiringPathsList().forEach(path -> ratesByLeg.addTo(path.getLegId(), 0));
-        }
-        for (StoredRemoval removal :
-                StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_REMOVALS, StoredRemoval.parser())) {
-            removal.getRetiringPathsList().forEach(path -> ratesByLeg.addTo(path.getLegId(), 0));
         }
         for (StoredActivation activation :
                 StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, StoredActivation.parser())) {

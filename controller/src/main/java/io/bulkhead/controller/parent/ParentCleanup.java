@@ -17,14 +17,16 @@ import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fits the store of the top group or a region to another inventory. After a change that {@link ParentUsage} admitted,
- * only broken and pinned paths are affected. A backup that is older than the inventory can lose live paths too, and a flow
+ * only broken and pinned paths and pending deletes are affected. A backup that is older than the inventory can lose live paths too, and a flow
  * whose endpoint has left becomes invalid.
  */
 public final class ParentCleanup {
@@ -32,13 +34,22 @@ public final class ParentCleanup {
     private final BoundaryTopology topology;
     private final BitSet links = new BitSet();
 
-    private ParentCleanup(ParentInventory inventory) {
+    /** The IDs of the endpoints that have moved to another child, or were removed and added again. */
+    private final Set<String> movedEndpoints = new HashSet<>();
+
+    private ParentCleanup(ParentInventory former, ParentInventory inventory) {
         topology = new BoundaryTopology(inventory);
+        for (EndpointEntry endpoint : former.getEndpointsList()) {
+            if (!topology.hasUnmovedEndpoint(endpoint)) {
+                movedEndpoints.add(endpoint.getId());
+            }
+        }
         inventory.getBoundaryLinksList().forEach(link -> links.set(link.getNumber()));
     }
 
-    public static List<Write> listWrites(ParentInventory inventory, StoreContents store) {
-        ParentCleanup cleanup = new ParentCleanup(inventory);
+    /** {@code former} is the inventory with which {@code store} was last written. */
+    public static List<Write> listWrites(ParentInventory former, ParentInventory inventory, StoreContents store) {
+        ParentCleanup cleanup = new ParentCleanup(former, inventory);
         RecordCleaner cleaner = new RecordCleaner(store);
         cleaner.cleanTable(LogBatch.FLOW_TABLE, FlowRecord.parser(), (key, flow) -> cleanup.cleanFlow(flow));
         cleaner.cleanTable(
@@ -67,8 +78,12 @@ public final class ParentCleanup {
     private @Nullable FlowRecord cleanFlow(FlowRecord flow) {
         EndpointEntry source = topology.findEndpoint(flow.getSpec().getSource());
         EndpointEntry destination = topology.findEndpoint(flow.getSpec().getDestination());
+        boolean hasSourceMoved = movedEndpoints.contains(flow.getSpec().getSource());
         if (flow.hasInheritance()) {
-            return source == null ? null : cleanPaths(flow, this::hasLinks).build();
+            return source == null
+                    ? null
+                    : cleanPaths(flow, route -> !hasSourceMoved && hasLinks(route))
+                            .build();
         }
         if (source == null || destination == null) {
             if (flow.getState() == FlowState.DELETED) {
@@ -83,9 +98,18 @@ public final class ParentCleanup {
                     .findError(flow.getSpec(), List.of(flow.getSpec().getDestination()));
             return flow.getIsInvalid() ? flow : FlowRecords.markInvalid(pathless, Objects.requireNonNull(error));
         }
-        FlowRecord.Builder cleaned = cleanPaths(flow, route -> connectsEndpoints(route, source, destination));
+        boolean hasMoved = hasSourceMoved || movedEndpoints.contains(destination.getId());
+        FlowRecord.Builder cleaned =
+                cleanPaths(flow, route -> !hasMoved && connectsEndpoints(route, source, destination));
         if (flow.hasReverse()) {
-            cleaned.setReverse(cleanPaths(flow.getReverse(), route -> connectsEndpoints(route, destination, source)));
+            cleaned.setReverse(
+                    cleanPaths(flow.getReverse(), route -> !hasMoved && connectsEndpoints(route, destination, source)));
+        }
+        if (hasMoved && !flow.getDeleteRequested() && !flow.getIsInvalid()) {
+            cleaned.setPrecedesEndpointMove(true);
+            if (flow.hasReverse()) {
+                cleaned.getReverseBuilder().setPrecedesEndpointMove(true);
+            }
         }
         boolean hasLostPath = cleaned.getPathsCount() + cleaned.getReverse().getPathsCount()
                 < flow.getPathsCount() + flow.getReverse().getPathsCount();

@@ -15,17 +15,32 @@ import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Finds what the parent's store refers to, and a later inventory must therefore keep. */
 public final class ParentUsage {
     private ParentUsage() {}
 
     public static InventoryUsage read(ParentInventory inventory, StoreContents store) {
+        return read(inventory, inventory, store);
+    }
+
+    /** Omits the pending deletes that a change to {@code next} completes. */
+    public static InventoryUsage read(ParentInventory inventory, ParentInventory next, StoreContents store) {
         BoundaryTopology topology = new BoundaryTopology(inventory);
+        BoundaryTopology nextTopology = new BoundaryTopology(next);
+        Predicate<String> staysInChild = id -> nextTopology.hasUnmovedEndpoint(topology.getEndpoint(id));
         InventoryUsage usage = new InventoryUsage();
         for (ByteString value : store.getTable(LogBatch.FLOW_TABLE).values()) {
             FlowRecord record = LogBatch.parseValue(FlowRecord.parser(), value);
-            if (record.getState() != FlowState.DELETED && !record.getIsInvalid() && !isDeleteWithoutPaths(record)) {
+            // A recovering region hears of no delete at an unread switch. The top group and the domain check such a
+            // flow.
+            boolean leavesRegion = record.hasInheritance()
+                    && nextTopology.findEndpoint(record.getSpec().getSource()) == null;
+            if (record.getState() != FlowState.DELETED
+                    && !record.getIsInvalid()
+                    && !leavesRegion
+                    && !isDeleteWithoutPaths(record, staysInChild)) {
                 addEndpoint(usage, topology.getEndpoint(record.getSpec().getSource()));
                 EndpointEntry destination =
                         topology.findEndpoint(record.getSpec().getDestination());
@@ -59,9 +74,15 @@ public final class ParentUsage {
         }
     }
 
-    /** Such a delete waits for its ingress switch, which may never return. The removal of an endpoint completes it. */
-    private static boolean isDeleteWithoutPaths(FlowRecord flow) {
-        return flow.getDeleteRequested() && !hasPaths(flow) && !hasPaths(flow.getReverse());
+    /**
+     * Such a delete waits for its ingress switch, which may never return. The removal of an endpoint completes it. Only a
+     * direction's source can release its paths, so they leave with that source.
+     */
+    private static boolean isDeleteWithoutPaths(FlowRecord flow, Predicate<String> staysInChild) {
+        return flow.getDeleteRequested()
+                && !(hasPaths(flow) && staysInChild.test(flow.getSpec().getSource()))
+                && !(hasPaths(flow.getReverse())
+                        && staysInChild.test(flow.getSpec().getDestination()));
     }
 
     private static boolean hasPaths(FlowRecord direction) {

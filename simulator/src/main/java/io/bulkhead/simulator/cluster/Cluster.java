@@ -2,6 +2,7 @@ package io.bulkhead.simulator.cluster;
 
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.bulkhead.adversary.Lie;
@@ -15,6 +16,7 @@ import io.bulkhead.controller.domain.DomainCleanup;
 import io.bulkhead.controller.domain.DomainController;
 import io.bulkhead.controller.parent.ParentCleanup;
 import io.bulkhead.controller.parent.ParentController;
+import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.network.Inventories;
@@ -50,6 +52,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The controller groups of a network, the operator, and the connections among them. */
 public final class Cluster {
+    /** Has the inventory for which a parent's records were last cleaned, as in a real replica. */
+    private static final int INVENTORY_TABLE = 255;
+
     private final Scheduler scheduler;
     private final Fabric fabric;
     private final DomainWrapper wrapper;
@@ -136,6 +141,11 @@ public final class Cluster {
     /** Returns the inventory of the top group, and then those of the regions, by group ID. */
     public Map<String, ParentInventory> getParentInventories() {
         return parentInventories;
+    }
+
+    /** Returns the first inventory of a domain. */
+    public DomainInventory getDomainInventory(String domainId) {
+        return Objects.requireNonNull(domainInventories.get(domainId));
     }
 
     /** Gives the next leaders of a region, or of a top group that is a model, an edit of its first inventory. */
@@ -257,11 +267,21 @@ public final class Cluster {
         return new PatchedStore(store, writes);
     }
 
+    private List<Write> listParentCleanupWrites(String id, ParentInventory inventory, StoreContents store) {
+        ByteString cleaned = store.getTable(INVENTORY_TABLE).get(0);
+        ParentInventory former = cleaned == null
+                ? Objects.requireNonNull(parentInventories.get(id))
+                : LogBatch.parseValue(ParentInventory.parser(), cleaned);
+        List<Write> writes = new ArrayList<>(ParentCleanup.listWrites(former, inventory, store));
+        writes.add(new Write(INVENTORY_TABLE, 0, inventory));
+        return writes;
+    }
+
     private Controller createParent(String id, Leader leader, StoreContents stored) {
         ParentInventory changed = changedParentInventories.get(id);
         ParentInventory inventory = changed == null ? Objects.requireNonNull(parentInventories.get(id)) : changed;
         StoreContents store =
-                changed == null ? stored : applyCleanup(stored, ParentCleanup.listWrites(changed, stored), leader);
+                changed == null ? stored : applyCleanup(stored, listParentCleanupWrites(id, changed, stored), leader);
         ParentController controller = new ParentController(inventory, store, leader);
         if (inventory.hasOutsideDomain()) {
             LyingRegion region = new LyingRegion(inventory, controller, leader, () -> findLie(id));

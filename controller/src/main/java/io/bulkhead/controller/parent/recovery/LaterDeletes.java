@@ -79,13 +79,16 @@ public final class LaterDeletes {
         surveyedRevisions.clear();
     }
 
-    /** Returns whether the source of {@code direction} has recorded the delete of its present request, or of a later one. */
+    /**
+     * Returns whether the source of {@code direction} has recorded the delete of its present request, or of a later one. The source
+     * of a moved endpoint has no such record, but the top group admitted the move only after the delete.
+     */
     public boolean isDeleted(Flow direction) {
         long revision = surveyedRevisions
                 .getOrDefault(context.children().getSource(direction), Map.of())
                 .getOrDefault(computeKey(direction), 0L);
         return !direction.isDeleteRequested()
-                && revision >= direction.getRevision()
+                && (revision >= direction.getRevision() || direction.precedesEndpointMove())
                 && direction.getInherited() == null
                 && !context.counters().isRevisionAfterLoss(direction.getRevision());
     }

@@ -41,6 +41,7 @@ public final class Flow {
     boolean isDeleteRequested;
     boolean isSuperseded;
     boolean isInvalid;
+    boolean precedesEndpointMove;
 
     /** Why a stored request loses some packets within its rate. No put that is accepted has one. */
     @Nullable
@@ -298,6 +299,11 @@ public final class Flow {
      */
     public boolean isInvalid() {
         return isInvalid;
+    }
+
+    /** Returns {@code FlowRecord.precedes_endpoint_move} of this direction. */
+    public boolean precedesEndpointMove() {
+        return precedesEndpointMove;
     }
 
     void markInvalid() {

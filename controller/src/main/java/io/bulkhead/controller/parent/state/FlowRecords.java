@@ -103,7 +103,8 @@ public final class FlowRecords {
                 .setKey(direction.key)
                 .setEpoch(direction.epoch)
                 .setPathsRevision(direction.pathsRevision)
-                .setOfferedRevision(direction.offeredRevision);
+                .setOfferedRevision(direction.offeredRevision)
+                .setPrecedesEndpointMove(direction.precedesEndpointMove);
         for (Path path : direction.livePaths) {
             record.addPaths(path.getRecord());
             if (path.getValidity().compareTo(Validity.PROVISIONAL) > 0) {
@@ -203,6 +204,7 @@ public final class FlowRecords {
         flow.isDeleteRequested = record.getDeleteRequested();
         flow.isSuperseded = record.getSuperseded();
         flow.groupRevision = record.getGroupRevision();
+        flow.precedesEndpointMove = record.getPrecedesEndpointMove();
         flow.deliveryRefusal = record.hasDeliveryRefusal() ? record.getDeliveryRefusal() : null;
         if (record.getIsInvalid()) {
             flow.markInvalid();
@@ -217,6 +219,7 @@ public final class FlowRecords {
         if (record.hasReverse()) {
             Flow reverse = new Flow(record.getReverse().getKey(), flow);
             paths.restorePaths(reverse, record.getReverse(), nowNs);
+            reverse.precedesEndpointMove = record.getReverse().getPrecedesEndpointMove();
             flow.reverse = reverse;
             FlowRules.copyRequestToReverse(flow);
         }

@@ -88,12 +88,23 @@ public final class RequestEditor {
         flows.weights.removeFlow(flow);
         flow.setSpec(spec);
         flows.weights.addFlow(flow);
+        if (revision != flow.revision) {
+            flow.getDirections().forEach(this::confirmEndpoints);
+        }
         flow.revision = revision;
         FlowRules.copyRequestToReverse(flow);
         if (flows.groups.updateMembership(flow)) {
             flow.groupRevision = revision;
         }
         log.markDirty(flow);
+    }
+
+    /** A put or a running entry shows that the request of {@code direction} holds for its present endpoints. */
+    public void confirmEndpoints(Flow direction) {
+        if (direction.precedesEndpointMove) {
+            direction.precedesEndpointMove = false;
+            log.markDirty(direction.owner);
+        }
     }
 
     /** Frees the flow's match for other flows. */

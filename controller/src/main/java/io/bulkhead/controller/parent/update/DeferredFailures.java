@@ -41,7 +41,7 @@ final class DeferredFailures implements RouteTable.Listener {
 
     /** Returns false if {@code route} must fail now. */
     boolean tryDeferFailure(Child reporter, Route route, long nowNs) {
-        boolean isDeferred = route.isVerified() && !hasShortage(nowNs) && isSourceAbsent(route);
+        boolean isDeferred = route.isVerified() && !hasShortage(nowNs) && needsRepair(route);
         if (isDeferred) {
             reporters.put(route, reporter);
         }
@@ -50,6 +50,12 @@ final class DeferredFailures implements RouteTable.Listener {
 
     boolean isDeferred(Route route) {
         return reporters.containsKey(route);
+    }
+
+    /** The hops of deleted flows would only keep a change of the network from removing a source that never returns. */
+    private boolean needsRepair(Route route) {
+        return isSourceAbsent(route)
+                && (route.paths.isEmpty() || route.paths.stream().anyMatch(path -> !path.flow.isDeleteRequested()));
     }
 
     private boolean isSourceAbsent(Route route) {
@@ -74,10 +80,10 @@ final class DeferredFailures implements RouteTable.Listener {
         return nowNs < shortageEndNs;
     }
 
-    /** Ends the deferrals, or only those whose source has returned, and passes on each reporter and route. */
+    /** Ends the deferrals, or only those whose source has returned or whose flows are deleted, and passes on each reporter and route. */
     void endDeferrals(boolean endsAll, BiConsumer<Child, Route> consumer) {
         for (Route route : List.copyOf(reporters.keySet())) {
-            if (endsAll || !isSourceAbsent(route)) {
+            if (endsAll || !needsRepair(route)) {
                 reporters.removeAll(route).forEach(reporter -> consumer.accept(reporter, route));
             }
         }

@@ -124,6 +124,7 @@ final class DomainRecovery {
                 assignment.setPathsRevision(direction.getOfferedRevision());
             }
         }
+        context.requests.confirmEndpoints(direction);
         context.paths.awaitIngress(direction);
         context.log.notifyListeners(direction.owner);
         // The child could not credit the flow's own paths to a Reserve that preceded the assignment.

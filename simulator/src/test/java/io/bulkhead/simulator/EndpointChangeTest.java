@@ -1,0 +1,269 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.model.network.Network.PARENT_GROUP;
+import static io.bulkhead.simulator.ChainFixture.TWIN_ENDPOINT;
+import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.controller.InventoryUsage;
+import io.bulkhead.controller.domain.DomainUsage;
+import io.bulkhead.controller.parent.ParentUsage;
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.Alarm;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Conditions;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A change of the network moves, readdresses or removes endpoints of domain a, whose second switch has the link to b. */
+class EndpointChangeTest {
+    private static final String REGION = "west";
+    private static final String LEAF_ENDPOINT = getEndpointId("a", 0);
+    private static final String BORDER_ENDPOINT = getEndpointId("a", 1);
+    private static final String REMOTE_ENDPOINT = getEndpointId("b", 1);
+    private static final int UNUSED_NUMBER = 20;
+
+    private ChainFixture chain;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreWithholdsADeletedFlowOfAMovedSource(boolean isAddedAgain) {
+        start(false);
+        FlowSpec flow = putFlow(TWIN_ENDPOINT, REMOTE_ENDPOINT);
+        getGroup(PARENT_GROUP).saveBackup();
+        chain.deleteFlow(flow, 6_000);
+        moveTwin(isAddedAgain);
+
+        restoreGroup(PARENT_GROUP);
+        restartGroup(PARENT_GROUP);
+
+        assertThat(chain.getRecord(flow).getRefusal().getReason()).isEqualTo(RefusalReason.WITHHELD);
+        assertThat(chain.isForwarding(flow)).isFalse();
+        assertRecovered();
+    }
+
+    /** The second restore finds no entry, since the switches have restarted. */
+    @Test
+    void recreatedFlowOfAMovedSourceOutlastsTwoRestores() {
+        start(false);
+        FlowSpec flow = putFlow(TWIN_ENDPOINT, REMOTE_ENDPOINT);
+        getGroup(PARENT_GROUP).saveBackup();
+        chain.deleteFlow(flow, 6_000);
+        moveTwin(true);
+        chain.putFlow(flow.toBuilder(), 1_000);
+        restoreGroup(PARENT_GROUP);
+        assertInstalled(flow);
+        getGroup(PARENT_GROUP).saveBackup();
+
+        getGroup("a").injectFault(Group.Fault.KILL, 2 * SECOND_NS, true);
+        setSwitchesDown("a", true);
+        chain.runForMs(500);
+        setSwitchesDown("a", false);
+        restoreGroup(PARENT_GROUP);
+        chain.runForMs(8_000);
+
+        assertInstalled(flow);
+    }
+
+    @Test
+    void destroyedDomainIsRemovedWithItsPendingDeletes() {
+        start(false);
+        List<FlowSpec> flows = putFlowsOfLeaf();
+        getGroup("a").injectFault(Group.Fault.KILL, 1_000 * SECOND_NS, true);
+        setSwitchesDown("a", true);
+        chain.runForMs(5_000);
+        flows.forEach(flow -> chain.deleteFlow(flow, 3_000));
+        ParentInventory present = getParentInventory(PARENT_GROUP);
+        assertThat(ParentUsage.read(present, copyStore(PARENT_GROUP)).domains().get(0))
+                .isTrue();
+        ParentInventory.Builder next = present.toBuilder().removeDomains(0).clearBoundaryLinks();
+        removeEndpoints(next, endpoint -> endpoint.getDomain() == 0);
+
+        assertThat(ParentUsage.read(present, next.build(), copyStore(PARENT_GROUP)))
+                .isEqualTo(new InventoryUsage());
+        assertThat(DomainUsage.read(getDomainInventory("b"), copyStore("b"))).isEqualTo(new InventoryUsage());
+        changeParent(PARENT_GROUP, parent -> parent.clear().mergeFrom(next.build()));
+
+        assertDeleted(flows);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, ''",
+        "false, parent",
+        "false, a",
+        "false, a parent",
+        "true, ''",
+        "true, parent",
+        "true, west",
+        "true, a west parent"
+    })
+    void deadSwitchIsRemovedWithItsPendingDeletes(boolean hasRegion, String restoredGroups) {
+        start(hasRegion);
+        List<FlowSpec> flows = putFlowsOfLeaf();
+        chain.cluster.getGroups().forEach(Group::saveBackup);
+        chain.fabric.setSwitchDown(chain.fabric.getEndpointSwitch(LEAF_ENDPOINT), true, ChainFixture.MS);
+        chain.runForMs(8_000);
+        Stream.of(restoredGroups.split(" ")).filter(id -> !id.isEmpty()).forEach(this::restoreGroup);
+        flows.forEach(flow -> chain.deleteFlow(flow, 3_000));
+        List<String> parentIds =
+                List.copyOf(chain.cluster.getParentInventories().keySet());
+
+        for (String id : parentIds) {
+            ParentInventory.Builder next = getParentInventory(id).toBuilder();
+            removeLeaf(next);
+            InventoryUsage usage = ParentUsage.read(getParentInventory(id), next.build(), copyStore(id));
+            assertThat(usage.endpoints().stream()).as(id).isEmpty();
+        }
+        DomainInventory.Builder next = getDomainInventory("a").toBuilder();
+        removeLeaf(next);
+        assertThat(DomainUsage.read(getDomainInventory("a"), next.build(), copyStore("a")))
+                .isEqualTo(new InventoryUsage());
+        parentIds.forEach(id -> changeParent(id, EndpointChangeTest::removeLeaf));
+        changeDomain("a", EndpointChangeTest::removeLeaf);
+
+        assertDeleted(flows);
+        assertRecovered();
+    }
+
+    @Test
+    void silentSwitchKeepsTheEndpointsOfAnUnconfirmedDelete() {
+        start(false);
+        FlowSpec flow = putFlow(LEAF_ENDPOINT, TWIN_ENDPOINT);
+        chain.fabric.getEndpointSwitch(LEAF_ENDPOINT).getHost().setIsolated(true);
+        chain.runForMs(5_000);
+        chain.deleteFlow(flow, 5_000);
+        DomainInventory present = getDomainInventory("a");
+
+        InventoryUsage usage =
+                DomainUsage.read(present, present.toBuilder().removeEndpoints(0).build(), copyStore("a"));
+
+        assertThat(chain.isForwarding(flow)).isTrue();
+        assertThat(usage.endpoints().stream()).containsExactly(0);
+    }
+
+    private void start(boolean hasRegion) {
+        chain = new ChainFixture(Conditions.FAST, hasRegion ? Map.of("a", REGION) : Map.of(), "200 a b");
+    }
+
+    private FlowSpec putFlow(String source, String destination) {
+        return chain.putFlow(chain.createFlow("a", "b").setSource(source).setDestination(destination), 500);
+    }
+
+    private List<FlowSpec> putFlowsOfLeaf() {
+        return Stream.of(TWIN_ENDPOINT, BORDER_ENDPOINT, REMOTE_ENDPOINT)
+                .flatMap(other -> Stream.of(
+                        putFlow(LEAF_ENDPOINT, other),
+                        putFlow(other, LEAF_ENDPOINT),
+                        chain.putFlow(
+                                chain.createFlow("a", "b")
+                                        .setSource(other)
+                                        .setDestination(LEAF_ENDPOINT)
+                                        .setBidirectional(true),
+                                500)))
+                .toList();
+    }
+
+    /** Gives the endpoint the number of a new one, or moves it to the first switch of b. It is the last in each inventory. */
+    private void moveTwin(boolean isAddedAgain) {
+        changeParent(PARENT_GROUP, parent -> {
+            EndpointEntry.Builder twin = parent.getEndpointsBuilder(parent.getEndpointsCount() - 1);
+            twin.setNumber(isAddedAgain ? UNUSED_NUMBER : twin.getNumber()).setDomain(isAddedAgain ? 0 : 1);
+        });
+        AccessPort twin = getDomainInventory("a").getEndpoints(2);
+        if (isAddedAgain) {
+            changeDomain("a", domain -> domain.getEndpointsBuilder(2).setNumber(UNUSED_NUMBER));
+        } else {
+            changeDomain("a", domain -> domain.removeEndpoints(2));
+            changeDomain("b", domain -> domain.addEndpoints(twin.toBuilder().setSwitchPort(UNUSED_NUMBER)));
+        }
+    }
+
+    private static void removeEndpoints(ParentInventory.Builder parent, Predicate<EndpointEntry> isRemoved) {
+        List<EndpointEntry> kept =
+                parent.getEndpointsList().stream().filter(isRemoved.negate()).toList();
+        parent.clearEndpoints().addAllEndpoints(kept);
+    }
+
+    private static void removeLeaf(ParentInventory.Builder parent) {
+        removeEndpoints(
+                parent, endpoint -> List.of(LEAF_ENDPOINT, TWIN_ENDPOINT).contains(endpoint.getId()));
+    }
+
+    private static void removeLeaf(DomainInventory.Builder domain) {
+        domain.removeSwitches(0).clearLinks().removeEndpoints(2).removeEndpoints(0);
+    }
+
+    private void setSwitchesDown(String domainId, boolean isDown) {
+        chain.fabric
+                .getDomainSwitches(domainId)
+                .forEach(node -> chain.fabric.setSwitchDown(node, isDown, ChainFixture.MS));
+    }
+
+    private Group getGroup(String id) {
+        return chain.cluster.getGroup(id);
+    }
+
+    private StoreContents copyStore(String groupId) {
+        return getGroup(groupId).copyStore();
+    }
+
+    private ParentInventory getParentInventory(String groupId) {
+        return chain.cluster.getParentInventories().get(groupId);
+    }
+
+    private DomainInventory getDomainInventory(String domainId) {
+        return chain.cluster.getDomainInventory(domainId);
+    }
+
+    private void changeParent(String groupId, Consumer<ParentInventory.Builder> edit) {
+        chain.cluster.changeParentInventory(groupId, edit);
+        restartGroup(groupId);
+    }
+
+    private void changeDomain(String domainId, Consumer<DomainInventory.Builder> edit) {
+        chain.cluster.changeDomainInventory(domainId, edit);
+        restartGroup(domainId);
+    }
+
+    private void restartGroup(String id) {
+        getGroup(id).injectFault(Group.Fault.KILL, SECOND_NS, true);
+        chain.runForMs(10_000);
+    }
+
+    private void restoreGroup(String id) {
+        getGroup(id).restoreBackup(SECOND_NS);
+        chain.runForMs(12_000);
+    }
+
+    private void assertInstalled(FlowSpec flow) {
+        assertThat(chain.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(chain.isForwarding(flow)).isTrue();
+    }
+
+    private void assertDeleted(List<FlowSpec> flows) {
+        assertThat(flows).map(flow -> chain.getRecord(flow).getState()).containsOnly(FlowState.DELETED);
+        assertThat(chain.getParentMetric("bulkhead_boundary_reserved_kbps")).isZero();
+    }
+
+    private void assertRecovered() {
+        assertThat(chain.cluster.getOperator().findOverview().getAlarmsList())
+                .map(Alarm::getKind)
+                .doesNotContain("unknown_flows", "state_recovery");
+    }
+}
