@@ -47,6 +47,20 @@ A pinned test blamed the penalties that a flow loses when it is handed up. Passi
 It now escalates before it admits a suspect, names the suspects, and waits 0.25 s. The flow stays `installed`, since a loss may be partial or brief. That test fell from 4,490 to 610 ms.
 A liar that also drops probes leaves no impaired path to escalate, and took up to 2.2 s in nine such networks.
 
+## Four tiers
+
+A new sweep of the same kind, with seven behaviors, had these results on its first 500 networks. Each row includes those above it.
+
+| Change | Over 2 s; over 4 s; not in 15 s |
+| --- | --- |
+| None (0fdca3c7, with the fixes for late domains) | 18; 4; 3 |
+| An outer region passes on the endpoints of its inner regions' domains. The top group had tried to avoid the flow's own source, and had excluded it. | 16; 3; 1 |
+| A second loss of probes is charged to every suspect on the route. It went to the first, which was then excluded although the flow needed it. | not run |
+| A region that refuses a flow passes up the domains that have cost it a deadline. Each tier had tried the liar again. | 2; 0; 0 |
+
+On 1,000 networks that were not used for the fixes, 3 flows take over 2 s with four tiers, two of them 6 and 11 s, all beside a selective blackhole. With three tiers one takes 2.2 s.
+We also built domain names for the routes that an outer region inherits, so that it could locate a loss between inner regions. The sweep passed without them, so they were dropped unmeasured.
+
 ## The blackhole at full size
 
 One run of `wolders` `blackhole` on a very busy host had ended with 75,605 `flow_missing`. Its evidence is gone. `check-run` reports that for each flow that the final listing lacks,
@@ -55,7 +69,7 @@ only about 100 routes had been impaired before, and no honest domain became a la
 
 ## Open
 
-- A flow that its region hands up after a refusal loses its penalties. One that needs a blackhole in its own region passes between the tiers, and shows `degraded`, not `refused`.
+- A flow that needs a blackhole in its own region passes between the tiers, and shows `degraded`, not `refused`.
 - With four tiers, a fault between two inner regions is charged to all their domains on the route.
 - A route of 0.4.0, or an adopted one, names no domains. Its first loss is charged to the region.
 - Regions report no cuts or uplink rows.

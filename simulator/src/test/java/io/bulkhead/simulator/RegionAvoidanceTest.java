@@ -9,7 +9,9 @@ import io.bulkhead.adversary.Lie;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.simulator.runtime.Conditions;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -20,11 +22,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The shortest path from s to t crosses x, which lies inside an honest region. A longer one needs x's neighbours. */
 class RegionAvoidanceTest {
-    /** @param regions the members of each region, as in "s/a x/t" */
+    /** @param regions the members of each region, as in "s/a x/t", and after a colon those of each outer region, by index */
     private static ChainFixture createFixture(Behavior behavior, String regions, String chains) {
         Map<String, String> regionIds = new HashMap<>();
-        for (String members : Splitter.on('/').split(regions)) {
-            Splitter.on(' ').split(members).forEach(id -> regionIds.put(id, "region-" + members.replace(" ", "")));
+        List<String> tiers = Splitter.on(':').splitToList(regions);
+        List<String> innerIds = new ArrayList<>();
+        for (String members : Splitter.on('/').split(tiers.get(0))) {
+            String regionId = "region-" + members.replace(" ", "");
+            innerIds.add(regionId);
+            Splitter.on(' ').split(members).forEach(id -> regionIds.put(id, regionId));
+        }
+        for (String indexes : tiers.size() > 1 ? Splitter.on('/').split(tiers.get(1)) : List.<String>of()) {
+            Splitter.on(' ')
+                    .split(indexes)
+                    .forEach(index ->
+                            regionIds.put(innerIds.get(Integer.parseInt(index)), "outer-" + indexes.replace(" ", "")));
         }
         ChainFixture fixture = new ChainFixture(Conditions.FAST, regionIds, chains.split("; ", -1));
         fixture.cluster.setLie("x", Optional.of(new Lie(behavior, Lie.Costs.HONEST, Map.of())));
@@ -144,6 +156,18 @@ class RegionAvoidanceTest {
     @Test
     void flowOfTheRegionLeavesItToAvoidABlackhole() {
         assertDeliveryWithin(4_000, createFixture(Behavior.SELECTIVE_BLACKHOLE, "s x t/c", "900 s c t; 20 s x t"));
+    }
+
+    /** The flow is handed up twice, or its loss is next to a link between inner regions. */
+    @ParameterizedTest
+    @CsvSource({
+        "FALSE_ACK, s x/a t/c:0 1/2, 900 s c t; 20 s a x c; 257 x t; 333 c x",
+        "BLACKHOLE, c/a b s/d t x:1 2/0, 900 s c a d t; 20 s b x a; 377 s x",
+        "SESSION_FLAP, b d x/a c t/s:0 1/2, 900 s d a c t; 20 a b x t; 568 a x",
+        "PORT_FLAP, s t x/d:0/1, 900 s d t; 20 d x t; 421 x s; 128 d x"
+    })
+    void flowGetsAroundALiarWithFourTiersWithinTwoSeconds(Behavior behavior, String regions, String chains) {
+        assertDeliveryWithin(2_000, createFixture(behavior, regions, chains));
     }
 
     /** The losses make t a last resort in its region, which is no fault of that region. */

@@ -8,6 +8,7 @@ import io.bulkhead.allocation.RegionAdvertisement;
 import io.bulkhead.allocation.TopologyView;
 import io.bulkhead.controller.parent.api.OverviewBuilder;
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.MemberLimits;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.protocol.Alarm;
@@ -16,10 +17,13 @@ import io.bulkhead.protocol.ChildAlarms;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.DomainList;
 import io.bulkhead.protocol.DomainStatus;
+import io.bulkhead.protocol.MemberStatus;
 import io.bulkhead.protocol.MemberStatuses;
 import io.bulkhead.protocol.Overview;
 import io.bulkhead.replication.TokenBucket;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -85,7 +89,8 @@ final class RegionAdvertiser {
             addCosts(present);
             // A new child's flow limit must not arrive after the costs that make the parent install its flows.
             List<Integer> limits = context.children().getAll().stream()
-                    .map(Child::getMaxFlowCount)
+                    .flatMap(child -> listLimits(child).stream())
+                    .map(MemberLimits.Limit::maxFlowCount)
                     .toList();
             if (!limits.equals(advertisedFlowLimits)) {
                 advertisedFlowLimits = limits;
@@ -160,15 +165,31 @@ final class RegionAdvertiser {
         }
     }
 
+    /** Returns the limits of {@code child} if it is a domain, and otherwise those of its domains. */
+    private Collection<MemberLimits.Limit> listLimits(Child child) {
+        return child.isRegion
+                ? child.memberLimits.getLimits()
+                : List.of(
+                        new MemberLimits.Limit(child.id, child.getMaxFlowCount(), endpointsByDomain.get(child.number)));
+    }
+
     private void addMembers(Overview.Builder overview) {
         MemberStatuses.Builder builder = MemberStatuses.newBuilder().addAllMembers(overview.getMembersList());
         for (DomainStatus status : overview.getDomainsList()) {
-            Child child = context.children().getChild(status.getNumber());
             builder.addMembersBuilder()
-                    .setId(child.id)
-                    .setStatus(status)
-                    .setMaxFlowCount(child.getMaxFlowCount())
-                    .addAllEndpoints(Lists.transform(endpointsByDomain.get(child.number), EndpointEntry::getNumber));
+                    .setId(context.children().getChild(status.getNumber()).id)
+                    .setStatus(status);
+        }
+        Map<String, MemberLimits.Limit> limitsById = new HashMap<>();
+        context.children()
+                .getAll()
+                .forEach(child -> listLimits(child).forEach(limit -> limitsById.put(limit.id(), limit)));
+        for (MemberStatus.Builder member : builder.getMembersBuilderList()) {
+            MemberLimits.Limit limit = limitsById.get(member.getId());
+            if (limit != null) {
+                member.setMaxFlowCount(limit.maxFlowCount())
+                        .addAllEndpoints(Lists.transform(limit.endpoints(), EndpointEntry::getNumber));
+            }
         }
         MemberStatuses members = builder.build();
         if (!Objects.equals(members, reportedMembers)) {

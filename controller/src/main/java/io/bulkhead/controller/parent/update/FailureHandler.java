@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -226,15 +227,19 @@ public final class FailureHandler {
         }
     }
 
-    /** Returns the IDs of the domains that a region asks the group above to route {@code flow} around. */
+    /** Returns the IDs of the domains that a region asks the group above to route {@code flow} around, or that have left it without paths. */
     public List<String> listPenalizedDomainIds(Flow flow) {
         BoundaryTopology topology = context.parent.topology();
         FailureHistory history = FlowTask.of(flow).history;
-        if (history == null || context.parent.getTimeNs() >= history.escalatedUntilNs) {
+        if (history == null) {
             return List.of();
         }
-        return Arrays.stream(history.escalatedDomains)
-                .filter(domain -> domain != topology.getOutsideDomain())
+        IntStream domains = context.parent.getTimeNs() < history.escalatedUntilNs
+                ? Arrays.stream(history.escalatedDomains)
+                : FailureHistory.listPenalizedDomains(flow)
+                        .filter(domain -> !flow.isCompliant()
+                                && FailureHistory.getPenalty(flow, domain) >= FailureHistory.DEADLINE_PENALTY);
+        return domains.filter(domain -> domain != topology.getOutsideDomain())
                 .boxed()
                 .flatMap(domain -> topology.isMember(domain)
                         ? Stream.of(topology.getLeafId(domain))

@@ -8,6 +8,7 @@ import io.bulkhead.controller.parent.update.Update.Alternative;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -91,8 +92,9 @@ final class UpdateTimeouts {
         }
         ActiveUpdates.filterUpdates(delayed, update -> getRoundWaitNs(update) > refusals.getSilenceLimitNs())
                 .forEach(this::publishSilentEndDomain);
-        for (Update update : ActiveUpdates.filterUpdates(delayed, candidate -> findLateMember(candidate, nowNs) >= 0)) {
-            FailureHistory.penalizeDomain(update.flow, findLateMember(update, nowNs), nowNs);
+        for (Update update :
+                ActiveUpdates.filterUpdates(delayed, candidate -> listLossSuspects(candidate, nowNs).length > 0)) {
+            FailureHistory.penalizeDomains(update.flow, listLossSuspects(update, nowNs), nowNs);
             context.schedule.invalidateFlow(update.flow);
         }
         ActiveUpdates.filterUpdates(delayed, update -> repeatsFaultyDomain(update, nowNs))
@@ -309,16 +311,16 @@ final class UpdateTimeouts {
     }
 
     /**
-     * Returns a domain in a region that was next to the loss of an earlier attempt's probes, and whose route has now been
-     * probed for half a deadline; or -1. The next attempt then avoids it, and admits another suspect of that loss.
+     * Returns the domains in regions that were next to the loss of an earlier attempt's probes, and whose route has now been
+     * probed for half a deadline. The next attempt then avoids them, and admits the other suspects of that loss.
      */
-    private int findLateMember(Update update, long nowNs) {
+    private int[] listLossSuspects(Update update, long nowNs) {
         if (!topology.hasRegions()
                 || update.getPhase() != Update.Phase.VERIFYING
                 || !update.exclusions.hasSuspect()
                 || update.exclusions.findUnavoidableSuspect() >= 0
                 || updates.computePenalty(nowNs - update.getRoundStartNs()) < FailureHistory.DEADLINE_PENALTY / 2) {
-            return -1;
+            return IntArrays.EMPTY_ARRAY;
         }
         return update.newPaths.stream()
                 .map(path -> path.route)
@@ -328,8 +330,8 @@ final class UpdateTimeouts {
                 .filter(domain -> topology.isMember(domain)
                         && FailureHistory.getPenalty(update.flow, domain) >= FailureHistory.DEADLINE_PENALTY
                         && context.faultScores.isImplicated(domain, nowNs))
-                .findFirst()
-                .orElse(-1);
+                .distinct()
+                .toArray();
     }
 
     private long getRoundWaitNs(Update update) {
