@@ -62,8 +62,12 @@ public final class CapacityLedger {
 
     /** Changes the part of the reservations on {@code leg} that flows more urgent than {@code rank} may displace. */
     public void changeRevocable(Leg leg, int rank, long changeKbps) {
+        changeRevocable(leg.links, rank, changeKbps);
+    }
+
+    public void changeRevocable(int[] directedLinks, int rank, long changeKbps) {
         for (int urgentRank = 0; urgentRank < rank; urgentRank++) {
-            for (int link : leg.links) {
+            for (int link : directedLinks) {
                 revocableKbps[urgentRank][link] += changeKbps;
             }
         }

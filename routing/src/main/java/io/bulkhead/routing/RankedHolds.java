@@ -22,6 +22,11 @@ public final class RankedHolds<T extends RankedHolds.Hold> implements Iterable<T
 
         int[] getLinks();
 
+        /** Returns those of its links on which its end would free capacity. */
+        default int[] getRevocableLinks() {
+            return getLinks();
+        }
+
         long getBandwidthKbps();
     }
 
@@ -30,7 +35,7 @@ public final class RankedHolds<T extends RankedHolds.Hold> implements Iterable<T
 
     private final NavigableMap<Integer, Set<T>> holdsByOrder = new TreeMap<>();
 
-    /** The sums of those holds, by directed link. */
+    /** The revocable sums of those holds, by directed link. */
     private final NavigableMap<Integer, long[]> loadsByOrder = new TreeMap<>();
 
     private final long[] heldKbps;
@@ -73,8 +78,10 @@ public final class RankedHolds<T extends RankedHolds.Hold> implements Iterable<T
 
     private void addLoad(T hold, long changeKbps) {
         long[] loadsKbps = loadsByOrder.computeIfAbsent(hold.getOrder(), unused -> new long[heldKbps.length]);
-        for (int link : hold.getLinks()) {
+        for (int link : hold.getRevocableLinks()) {
             loadsKbps[link] += changeKbps;
+        }
+        for (int link : hold.getLinks()) {
             heldKbps[link] += changeKbps;
         }
     }
@@ -121,11 +128,12 @@ public final class RankedHolds<T extends RankedHolds.Hold> implements Iterable<T
 
     private static boolean tryRelieve(Hold hold, long[] excessKbps) {
         boolean isOnFullLink = false;
-        for (int link : hold.getLinks()) {
+        int[] links = hold.getRevocableLinks();
+        for (int link : links) {
             isOnFullLink |= excessKbps[link] > 0;
         }
-        for (int index = 0; isOnFullLink && index < hold.getLinks().length; index++) {
-            excessKbps[hold.getLinks()[index]] -= hold.getBandwidthKbps();
+        for (int index = 0; isOnFullLink && index < links.length; index++) {
+            excessKbps[links[index]] -= hold.getBandwidthKbps();
         }
         return isOnFullLink;
     }

@@ -93,6 +93,11 @@ final class PlanHold implements RankedHolds.Hold {
     }
 
     @Override
+    public int[] getRevocableLinks() {
+        return unsharedLinks;
+    }
+
+    @Override
     public long getBandwidthKbps() {
         return bandwidthKbps;
     }

@@ -178,8 +178,8 @@ final class PlanLedger {
     private void chargeHold(PlanHold hold, int sign) {
         for (Leg leg : hold.legs) {
             chargeLeg(leg, sign * hold.getBandwidthKbps(), sign);
-            router.getLedger().changeRevocable(leg, hold.rank, sign * hold.getBandwidthKbps());
         }
+        router.getLedger().changeRevocable(hold.unsharedLinks, hold.rank, sign * hold.getBandwidthKbps());
     }
 
     /** Frees a real reservation for a negative {@code changeKbps}, or takes that back. */

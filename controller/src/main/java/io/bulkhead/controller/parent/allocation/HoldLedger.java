@@ -58,8 +58,14 @@ final class HoldLedger {
     }
 
     void release(Demand demand) {
+        replaceLinks(demand, IntArrays.EMPTY_ARRAY);
+    }
+
+    /** Tests no capacity. */
+    void replaceLinks(Demand demand, int[] links) {
         addHold(demand, -demand.bandwidthKbps);
-        demand.heldLinks = IntArrays.EMPTY_ARRAY;
+        demand.heldLinks = links;
+        addHold(demand, demand.bandwidthKbps);
     }
 
     private void addHold(Demand demand, long bandwidthKbps) {

@@ -170,7 +170,7 @@ final class Admission {
             return;
         }
         long freeKbps = Long.MAX_VALUE;
-        for (int link : entry.getLinks()) {
+        for (int link : entry.newLinks) {
             freeKbps = Math.min(freeKbps, residualsKbps[link] - candidatesKbps[link] - entry.bandwidthKbps);
         }
         if (freeKbps >= 0) {
@@ -180,7 +180,7 @@ final class Admission {
             bidirectionalSlots.set(entry.slot, entry.isBidirectional);
             unverifiedSlots.set(entry.slot, entry.state != Entry.State.READY);
             probedSlots.set(entry.slot, entry.movesSurvivor || entry.state != Entry.State.READY);
-            addToLinks(residualsKbps, entry.getLinks(), -entry.bandwidthKbps);
+            addToLinks(residualsKbps, entry.newLinks, -entry.bandwidthKbps);
             contention.addAdmitted(entry, freeKbps);
         } else if (!isWholeRisk()) {
             contention.addUnresolved(entry, Entry.NO_DOMAIN);

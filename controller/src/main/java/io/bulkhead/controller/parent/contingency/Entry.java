@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.contingency;
 
+import com.google.common.primitives.Ints;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
@@ -103,7 +104,13 @@ final class Entry implements RankedHolds.Hold {
     private final long firstParticipants;
     private final long lastParticipants;
     Route[] newRoutes = NO_ROUTES;
-    private int[] newLinks = IntArrays.EMPTY_ARRAY;
+    /** The directed boundary links of its new paths. */
+    int[] newLinks = IntArrays.EMPTY_ARRAY;
+
+    /** Those of {@link #newLinks} on which its moved survivor has the capacity already. No other entry can take that. */
+    int[] sharedLinks = IntArrays.EMPTY_ARRAY;
+
+    private int[] unsharedLinks = IntArrays.EMPTY_ARRAY;
 
     /** The rank of its holds. See {@link PlanDemands#submitEntry}. */
     int heldRank;
@@ -192,9 +199,19 @@ final class Entry implements RankedHolds.Hold {
     void setNewPaths(List<Route> routes) {
         newRoutes = routes.toArray(NO_ROUTES);
         IntArrayList links = new IntArrayList();
-        sides.forEach(side ->
-                side.newPaths.forEach(path -> links.addAll(path.getRoute().getLinksList())));
-        newLinks = links.toIntArray();
+        IntArrayList shared = new IntArrayList(0);
+        for (Side side : sides) {
+            Path survivor = movesSurvivor ? side.findSurvivor() : null;
+            Route survivingRoute = survivor == null ? null : survivor.route;
+            for (PathRecord path : side.newPaths) {
+                for (int link : path.getRoute().getLinksList()) {
+                    (survivingRoute != null && survivingRoute.usesLink(link) ? shared : links).add(link);
+                }
+            }
+        }
+        unsharedLinks = links.toIntArray();
+        sharedLinks = shared.toIntArray();
+        newLinks = shared.isEmpty() ? unsharedLinks : Ints.concat(unsharedLinks, sharedLinks);
     }
 
     List<Path> getKeptPaths(Side side) {
@@ -208,7 +225,7 @@ final class Entry implements RankedHolds.Hold {
 
     @Override
     public int[] getLinks() {
-        return newLinks;
+        return unsharedLinks;
     }
 
     @Override

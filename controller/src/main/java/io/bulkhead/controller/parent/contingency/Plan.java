@@ -257,7 +257,6 @@ final class Plan {
     void setResult(Entry entry, Step.Agreed agreed, long holdKey, BitSet domains, long nowNs) {
         entry.hasNewPaths = true;
         entry.movesSurvivor = entry.hasSurvivor && !agreed.keepsSurvivor();
-        chargeSurvivor(entry, -1);
         PlannedEntry.Builder[] messages = new PlannedEntry.Builder[slotsByDomain.length];
         for (int domain = domains.nextSetBit(0); domain >= 0; domain = domains.nextSetBit(domain + 1)) {
             slotsByDomain[domain].set(entry.slot);
@@ -279,6 +278,7 @@ final class Plan {
         domains.stream().forEach(domain -> overlay.getOutbox(domain).addEntries(messages[domain]));
         newRoutes.addAll(routes);
         entry.setNewPaths(routes);
+        chargeSurvivor(entry, -1);
         holds.add(entry);
         entriesWithoutPaths.remove(entry);
     }
@@ -309,11 +309,17 @@ final class Plan {
 
     /** The overlay is the state after the repairs. So an entry that needs the capacity of a moved survivor is left to the engine. */
     private void chargeSurvivor(Entry entry, int sign) {
-        for (Entry.Side side : entry.movesSurvivor && !isClosed ? entry.sides : List.<Entry.Side>of()) {
+        if (!entry.movesSurvivor || isClosed) {
+            return;
+        }
+        for (Entry.Side side : entry.sides) {
             Path survivor = side.findSurvivor();
             if (survivor != null) {
                 overlay.chargePath(survivor, sign);
             }
+        }
+        for (int link : entry.sharedLinks) {
+            overlay.ledger.reserve(link, (long) -sign * entry.bandwidthKbps);
         }
     }
 

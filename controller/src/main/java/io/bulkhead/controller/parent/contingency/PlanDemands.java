@@ -470,6 +470,7 @@ final class PlanDemands
         entry.blamedDomain = Entry.NO_DOMAIN;
         entry.plannedNs = nowNs;
         plan.setResult(entry, agreed, demand.key, demand.getDomains(), nowNs);
+        allocator.reduceHolds(demand, entry.getLinks());
         installingEntries.add(entry, nowNs);
         if (exclusions != null && exclusions.isViolatedBy(entry)) {
             restartEntry(entry, Entry.ANY_DOMAIN);
