@@ -150,6 +150,28 @@ The lab's judge found about 10,000 false refusals during each, and one run faile
 
 Not built: one proof for all flows to a destination, whatever their source. Half of the refusals end at one hub, so it would spare most repeated searches. It needs a search that proves the lack of a pair from the destination's side alone.
 
+## Searching from the destination
+
+A simulated carrier cut ran 940,000 path searches with 60 million expansions. The repeated searches of refusals took a third of the time, the retries a fifth, and the first negotiations the rest.
+Searches that succeed had 63% of the expansions, and the search from the destination ended first in 19 of 20 long ones. A throwaway patch repeated every 24th pair search with each variant.
+The cells are means of 1,100 to 3,200 searches, as expansions and µs. The first three rows are from a second run, which alternated their order.
+
+| Variant | A pair search that fails | One that succeeds | Kept |
+| --- | --- | --- | --- |
+| Before: 48 expansions from the destination for 16 from the source | 527; 229 | 300; 151 | |
+| 160 for 16, and first | 401; 152 | 233; 100 | yes |
+| Also no partial expansion from the destination | 324; 137 | 184; 96 | yes |
+| The second row without any search from the source | 401; 146 | 232; 91 | no: an obstacle near the source would be slow |
+| The second row with estimates weighted by 1.25, or by 3 | 330; 145, and 422; 179 | 152; 91, and 146; 83 | no: the paths are not the shortest |
+| The second row without the partner that shares least | 471; 179 | 217; 93 | no |
+| The second row without any search for a partner | 400; 155 | 284; 140 | no: ten times as many reach the limit |
+
+[Real runs](slow-machines.md#a-lost-carrier) went from 8.2 to 6.6 s at p99. **That does not end the false refusals.** With no CPU time at all and rounds of 100 ms, the simulated retries still last until 5 s after the cut:
+about 5,000 negotiate, at most 1,024 at a time, and 256 of them fit.
+
+**One proof for each destination was analysed, and not built.** The 5,400 flows to the largest hub already share a cheap one, and take under 5% of the repeated searches' time. The costly proofs are trees of 12 to 19 nodes, and about 40% of the
+failed searches fail for the flow's own latency bound. Each also depends on the links of the flow's survivor.
+
 ## Wrong guesses
 
 - **The ledgers leak.** An earlier check placed 2,500 flows that a fresh negotiation could not. It had counted each modified flow with its new bandwidth, although a refused

@@ -4,3 +4,49 @@
 
 1. On one machine, `carrier-cut` and `blackhole` end with false refusals, and the four parent replicas' searches need all its cores. Is that the cause, or do the retries miss flows even with cores to spare?
 2. Is an honest machine at a third of its speed still taken for a faulty one? One machine cannot show that, since every process is slow there.
+
+Sixteen virtual machines of 8 vCPUs ran `wolders`, laid out as in [the runs before](where-the-time-goes.md#version-060-on-several-machines). The build was 0fdca3c7, with only the classes of each change replaced.
+
+## A lost carrier
+
+**The retries are too slow even with cores to spare.** From 2 s after the cut until the end of the run, a parent's machine was at 4.6 of its 8 cores: 2.4 to 3 in the helpers' searches, and 0.7 in the controller's thread.
+The domains' machines used 2. So the searches of one replica set the pace, and more machines do not help. [Cheaper searches](shortages.md#searching-from-the-destination) did, in these runs, listed in the order of time:
+
+| Searches | p99, s | Flows that fit and are refused or pending after 5 and 10 s, of a sample of 2,000 | False refusals: during the run; at its end | Disconnected inversions after 10 s |
+| --- | ---: | --- | --- | ---: |
+| Before | 8.1 | 1,933; 1,163 | 9,868; 0 | 2 |
+| Cheaper | 6.5 | 1,710; 925 | 8,482; 0 | 0 |
+| Before | 8.6 | 1,717; 1,640 | 10,486; **4** | 4 |
+| Cheaper | 6.3 | 1,825; 1,122 | 8,968; 0 | 1 |
+| Before | 7.9 | 1,938; 1,581 | 9,439; **1** | 1 |
+| Cheaper | 6.9 | 1,841; 944 | 7,620; 0 | 2 |
+| Cheaper, without plans | 7.2 | 1,751; 1,202 | 8,059; 0 | 1 |
+
+The runs with false refusals at their end fail the independent checker, and the others pass it. **The goal of no late refusal after 5 s is still missed by far.**
+
+**Wrong guess:** that the rebuilding of plans takes the retries' time. The last row refutes it.
+
+One run of `busy-links-cut`, before the change, passed the checker: p99 6.6 s, 1,857 and 1,030 late flows, and 3,786 false refusals during the run.
+The blackholes did not run, since the lab compromises only replicas on its own machine.
+
+## Slow machines
+
+A script stopped the named processes for 20 of every 30 ms, from about the initial load on. Each row is one run of `fiber-cut`. All passed the independent checker, so no unaffected flow moved, and the parent's log names no domain as slow or suspect.
+
+| At a third of its speed | Plans | p99, s | False refusals during the run |
+| --- | --- | ---: | ---: |
+| One parent replica | yes | 0.29 | 0 |
+| All replicas of one carrier | yes | 0.40 | 0 |
+| The same | no | 1.80 | 0 |
+| All switches | no | 3.54 | 7 |
+| Nothing: the script missed the switches' processes | yes | 0.27 | 0 |
+
+## The longer wait for grants
+
+A repair now [waits for at least 750 ms](bugs/bug-short-grant-wait-inverts-priority.md) after its failure if a more urgent one may need its links. Alternating runs of `fiber-cut` without plans, with the cheaper searches, show no cost.
+All passed the checker, and none had a false refusal during the run or a disconnected inversion.
+
+| | p99, s | Late flows after 2 s; none is after 5 s | Inversions after 10 s |
+| --- | --- | --- | --- |
+| With the minimum | 1.78, 1.68, 1.71 | 62, 0, 14 | 212, 205, 182 |
+| Without | 2.67, 1.76, 1.85 | 853, 156, 88 | 368, 73, 239 |
