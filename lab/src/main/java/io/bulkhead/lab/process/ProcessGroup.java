@@ -144,7 +144,9 @@ public final class ProcessGroup implements ProcessLauncher, AutoCloseable {
 
     private synchronized void killAll() {
         isClosed = true;
-        kill(List.copyOf(processes.keySet()))
+        // onExit waits for a process ID, which another process may have got after an earlier exit.
+        kill(List.copyOf(processes.keySet())).stream()
+                .filter(Process::isAlive)
                 .forEach(process -> process.onExit().join());
         watchdog.destroyForcibly().onExit().join();
     }
