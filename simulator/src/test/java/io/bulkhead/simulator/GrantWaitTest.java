@@ -60,6 +60,14 @@ class GrantWaitTest {
     }
 
     @Test
+    void pauseOfTheParentDoesNotEndTheWait() {
+        chain.cluster.getGroup("b").setMessageDelay(100 * MS);
+        chain.scheduler.schedule(100 * MS, () -> parent.streamLeaderHost().forEach(host -> host.stallFor(1_300 * MS)));
+
+        assertUrgentFlowsGetTheDetours();
+    }
+
+    @Test
     void slowControlLinksDoNotEndTheWait() {
         parent.setMessageDelay(150 * MS);
         chain.runForMs(3_000);

@@ -66,7 +66,7 @@ public final class AnnouncedRepairs {
                     && !repairs.containsKey(key)) {
                 Repair repair = new Repair(flow, child.number, nowNs);
                 repairs.put(key, repair);
-                allocator.unresolved.beginContention(repair, nowNs + deadlineNs);
+                allocator.beginContention(repair, nowNs);
                 allocator.setState(repair, State.PARKED);
             }
         }

@@ -111,6 +111,11 @@ public final class Deadlines {
         return runningClock.getElapsedNs(startNs);
     }
 
+    /** Converts {@code timeNs} to the clock of {@link #getRunningTimeNs}. */
+    public long toRunningNs(long timeNs) {
+        return runningClock.getReadingNs(timeNs);
+    }
+
     /** Returns the real time that the present lag adds to a round. A timeout of a child uses {@link #getWaitNs} instead. */
     public long getCongestionNs() {
         return LAG_MULTIPLE * medianLagNs + backlogNs;

@@ -57,7 +57,7 @@ final class ScaledClock {
         return found >= 0 ? found : -found - 2;
     }
 
-    private long getReadingNs(long timeNs) {
+    long getReadingNs(long timeNs) {
         int index = findFloorIndex(tickTimesNs, timeNs);
         if (index < 0) {
             return readingsNs.getLong(0) - (tickTimesNs.getLong(0) - timeNs);
