@@ -50,3 +50,20 @@ All passed the checker, and none had a false refusal during the run or a disconn
 | --- | --- | --- | --- |
 | With the minimum | 1.78, 1.68, 1.71 | 62, 0, 14 | 212, 205, 182 |
 | Without | 2.67, 1.76, 1.85 | 853, 156, 88 | 368, 73, 239 |
+
+## Fewer cores on one machine
+
+Single runs of 5c90b1bd on a machine with 32 idle vCPUs (AMD EPYC). The small network is that of `lab generate --domains 14 --switches 600 --flows 15000 --seed 5`.
+
+| Run | Cores | Independent checker | p99, s | False refusals during the run | Late flows after 2, 5 and 10 s |
+| --- | ---: | --- | ---: | ---: | --- |
+| Small network, `fiber-cut` | 8 | passes | 0.45 | 0 | 0, 0, 0 |
+| The same | 4 | passes | 4.1 | 45 | 52, 23, 0 |
+| `fiber-cut` | 32 | passes | 0.43 | 0 | 458, 0, 0 |
+| The same | 16 | passes | 9.8 | 908 | 943, 1,920, 1,189 |
+| `carrier-cut` | 32 | passes | 9.2 | 10,032 | 1,019, 1,969, 1,551 |
+| `covert-blackhole` | 32 | passes | | 9,900 | |
+| `blackhole`, with 112 s of waiting for the host | 32 | **5 false refusals at the end** | | 9,454 | |
+| `regions-large` `cut`, with 92 s of waiting | 32 | passes | 5.7 | not recorded | 1,083, 313, 1 |
+
+On 16 cores the controllers use 14.5 before the cut, and the times are those of a cut without a plan. On one machine the lost carrier is no faster than the single run before the cheaper searches, which took 9.4 s.
