@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowHealth.Cause;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.simulator.cluster.Group;
@@ -50,6 +51,24 @@ class LegLossTest {
         return Objects.requireNonNull(fixture.cluster.getOperator().findOverview()).getAlarmsList().stream()
                 .map(Alarm::getKind)
                 .toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, a", "e, a", "e, e"})
+    void flowIsDownOnlyWhileItsLegDropsAllItsPackets(String destination, String lossyDomain) {
+        ChainFixture fixture = new ChainFixture("200 a e");
+        FlowSpec flow = fixture.startFlow("a", destination);
+        dropInsideNextSwitch(fixture, lossyDomain, 1);
+        fixture.runForMs(60_000);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.DOWN);
+
+        fixture.cluster.getGroup(lossyDomain).injectFault(Group.Fault.KILL, 1_000 * MS, false);
+        fixture.runForMs(5_000);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.DOWN);
+
+        dropInsideNextSwitch(fixture, lossyDomain, 5);
+        fixture.runForMs(30_000);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.DEGRADED);
     }
 
     @ParameterizedTest

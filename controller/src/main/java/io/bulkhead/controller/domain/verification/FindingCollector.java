@@ -123,8 +123,8 @@ final class FindingCollector {
     private @Nullable ImpairedLeg findImpairment(Leg leg, BitSet disconnectedSwitches) {
         boolean crossesDisconnectedSwitch = disconnectedSwitches.get(leg.getStartSwitch());
         boolean lacksRules = context.switchFindings.isLosingRules(leg.getStartSwitch());
-        boolean deliversNothing = false;
         LossyLegs.Verdict verdict = context.linkVerifier.lossyLegs.findVerdict(leg);
+        boolean deliversNothing = verdict != null && verdict.deliversNothing();
         boolean isLossy = (verdict != null && verdict.isProven())
                 || context.forwardingVerifier.forwardsNothing(leg.getStartSwitch());
         int excessUs = context.linkVerifier.sumExcessLatencyUs(leg);

@@ -269,6 +269,7 @@ public final class LegCounters {
             sink.suspectLegs.stream().filter(sink::hasSenderOn).forEach(verdicts::removeDoubt);
             return false;
         }
+        sink.updateOutages(verdicts);
         return true;
     }
 

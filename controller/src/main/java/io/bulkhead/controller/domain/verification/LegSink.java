@@ -15,6 +15,9 @@ import java.util.Set;
 final class LegSink {
     static final long NO_COUNT = -1;
 
+    /** Even a loss of half of all packets hardly takes this many in a row. */
+    private static final int MIN_OUTAGE_PACKET_COUNT = 16;
+
     private record Sender(Leg leg, long packetCount) {}
 
     final LinkLossDetector loss = new LinkLossDetector();
@@ -43,6 +46,12 @@ final class LegSink {
     private long latestReceivedCount;
     private long previousReading = NO_COUNT;
     private long probeCount;
+
+    /** The data packets that were sent since the counter last advanced. */
+    private long undeliveredCount;
+
+    /** The counter has advanced in the latest round. */
+    private boolean hasDelivered;
 
     LegSink(boolean isExit) {
         this.isExit = isExit;
@@ -80,6 +89,10 @@ final class LegSink {
                     .mapToLong(Long::longValue)
                     .sum();
         }
+        hasDelivered = previousReading != NO_COUNT && reading > previousReading;
+        undeliveredCount = previousReading == NO_COUNT || reading != previousReading
+                ? 0
+                : undeliveredCount + sentCount - previousSentCount - probeCount;
         if (reading != NO_COUNT) {
             loss.addSample(sentCount, receivedCount, requestNs, replyNs, false);
         }
@@ -110,6 +123,13 @@ final class LegSink {
                             && previous.packetCount != NO_COUNT
                             && previous.packetCount <= next.getValue().packetCount;
                 });
+    }
+
+    /** Tells a total loss from a partial one. Without evidence of either, the verdicts stay as they are. */
+    void updateOutages(LossyLegs verdicts) {
+        if (hasDelivered || undeliveredCount >= MIN_OUTAGE_PACKET_COUNT) {
+            senders.values().forEach(sender -> verdicts.setDeliversNothing(sender.leg, !hasDelivered));
+        }
     }
 
     /** Any sender during a {@link #trend} may have the loss, since a fast route may contain a slow flow. */

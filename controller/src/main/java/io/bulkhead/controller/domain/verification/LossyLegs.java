@@ -20,8 +20,9 @@ final class LossyLegs {
     /**
      * @param leg null until the first {@link #expireVerdicts} after a restore
      * @param isProven the leg itself has lost packets, so its flows move. Otherwise it is one of several that may have.
+     * @param deliversNothing no packet at all has lately reached the leg's end
      */
-    record Verdict(@Nullable Leg leg, boolean isProven, long endNs) {}
+    record Verdict(@Nullable Leg leg, boolean isProven, boolean deliversNothing, long endNs) {}
 
     private final Map<Long, Verdict> verdictsByLegId = new TreeMap<>();
 
@@ -30,7 +31,19 @@ final class LossyLegs {
         Verdict previous = findVerdict(leg);
         verdictsByLegId.put(
                 leg.getId(),
-                new Verdict(leg, isProven || (previous != null && previous.isProven), nowNs + RETENTION_NS));
+                new Verdict(
+                        leg,
+                        isProven || (previous != null && previous.isProven),
+                        previous != null && previous.deliversNothing,
+                        nowNs + RETENTION_NS));
+    }
+
+    /** Has no effect on a leg without a proof. */
+    void setDeliversNothing(Leg leg, boolean deliversNothing) {
+        verdictsByLegId.computeIfPresent(
+                leg.getId(),
+                (id, verdict) ->
+                        new Verdict(leg, verdict.isProven, verdict.isProven && deliversNothing, verdict.endNs));
     }
 
     void removeVerdict(Leg leg) {
@@ -44,8 +57,9 @@ final class LossyLegs {
 
     void expireVerdicts(LegTable legs, long nowNs) {
         verdictsByLegId.values().removeIf(verdict -> nowNs - verdict.endNs >= 0);
-        verdictsByLegId.replaceAll((id, verdict) ->
-                verdict.leg == null ? new Verdict(legs.findLeg(id), verdict.isProven, verdict.endNs) : verdict);
+        verdictsByLegId.replaceAll((id, verdict) -> verdict.leg == null
+                ? new Verdict(legs.findLeg(id), verdict.isProven, verdict.deliversNothing, verdict.endNs)
+                : verdict);
     }
 
     @Nullable
@@ -75,11 +89,14 @@ final class LossyLegs {
                 .map(entry -> StoredLegFinding.newBuilder()
                         .setLegId(entry.getKey())
                         .setIsProven(entry.getValue().isProven)
+                        .setDeliversNothing(entry.getValue().deliversNothing)
                         .build())
                 .toList();
     }
 
     void restoreFinding(StoredLegFinding finding, long nowNs) {
-        verdictsByLegId.put(finding.getLegId(), new Verdict(null, finding.getIsProven(), nowNs + RETENTION_NS));
+        verdictsByLegId.put(
+                finding.getLegId(),
+                new Verdict(null, finding.getIsProven(), finding.getDeliversNothing(), nowNs + RETENTION_NS));
     }
 }
