@@ -10,8 +10,11 @@
 
 A second model-made tester then found `destination: ""` in the entries from before a flow became a stream. They have null again.
 
+Those 12 were soon displaced: one put to 16 receivers sufficed. So when an omitted receiver is deleted, its entries are also copied to a record of the stream's former receivers, which only such a delete rewrites.
+It keeps the latest 4 KiB. Some bound is needed, since a stream can have any number of former receivers.
+
 **Rejected.** One history of 12 entries for each receiver: each change of a stream with 16 receivers would rewrite 192.
 
 **Cost.** A second write for each change of a receiver, and one more history for each stream.
 
-**Test.** `AccessTablesTest.historyOfAStreamOutlastsItsReceiversAndEndsWithItsLastDelete`, `FlowApiTest.historyOfAStreamHasEachChangeOnceAndItsFormerReceivers`.
+**Test.** `AccessTablesTest.changesOfPresentReceiversDisplaceNoEntryOfFormerOnes`, `AccessTablesTest.historyOfAStreamOutlastsItsReceiversAndEndsWithItsLastDelete`, `FlowApiTest.historyOfAStreamHasEachChangeOnceAndItsFormerReceivers`.

@@ -74,7 +74,7 @@ paths:
       tags: [flows]
       x-role: viewer
       summary: Get the last 12 changes of a flow, oldest first
-      description: With `destinations`, also the last 12 of each present receiver.
+      description: With `destinations`, also the last 12 of each present receiver, and of the latest former ones, up to about 90 entries.
       parameters:
         - $ref: "#/components/parameters/Id"
       responses:

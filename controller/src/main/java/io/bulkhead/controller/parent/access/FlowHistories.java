@@ -1,7 +1,6 @@
 package io.bulkhead.controller.parent.access;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -9,6 +8,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Receivers;
 import io.bulkhead.protocol.FlowHistory;
 import io.bulkhead.protocol.FlowHistoryChanges;
@@ -22,24 +22,36 @@ import io.bulkhead.replication.Write;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The latest changes of each flow. While the controller is busy they are only appended to a logged queue, and merged into
  * the histories later, so a reroute storm rewrites no history.
  *
- * <p>A receiver's change is also in the history of its request, which outlasts the receiver.
+ * <p>A receiver's change is also in the history of its request, which outlasts the receiver. Those of other receivers would soon
+ * displace it there, so an omitted receiver's entries are also copied to the next key, which no other change rewrites.
  */
 final class FlowHistories {
     static final int MAX_ENTRY_COUNT = 12;
+
+    /** About 90 entries. It fits in the second flow's heap that a stream is charged. */
+    private static final int MAX_FORMER_RECEIVER_BYTES = 4_096;
 
     /** At one step per 10 ms, this writes 50,000 entries per second and delays no step by much. */
     private static final int ENTRIES_PER_STEP = 500;
@@ -107,13 +119,14 @@ final class FlowHistories {
     private static List<Change> listAdditions(FlowRecord flow, int sourceDomain) {
         String id = flow.getSpec().getId();
         Change own = createChange(id).setEntry(createEntry(flow, sourceDomain)).build();
-        return Receivers.isReceiverId(id)
-                ? List.of(
-                        own,
-                        createChange(Receivers.getRequestId(id))
-                                .setEntry(own.getEntry())
-                                .build())
-                : List.of(own);
+        if (!Receivers.isReceiverId(id)) {
+            return List.of(own);
+        }
+        Change.Builder shared = createChange(Receivers.getRequestId(id)).setEntry(own.getEntry());
+        if (flow.getState() == FlowState.DELETED && Receivers.isOmitted(flow.getSpec())) {
+            shared.setFormerReceiverKey(own.getKey());
+        }
+        return List.of(own, shared.build());
     }
 
     void removeHistory(FlowRecord flow) {
@@ -172,15 +185,38 @@ final class FlowHistories {
     }
 
     private void mergeChange(Change change) {
-        long key = change.getKey();
-        ByteString history = applyChange(histories.getOrDefault(key, ByteString.EMPTY), change);
+        applyChange(change, key -> histories.getOrDefault(key, ByteString.EMPTY), this::storeHistory);
+    }
+
+    private void storeHistory(long key, ByteString history) {
         if (!history.isEmpty()) {
             histories.put(key, history);
             writer.accept(AccessTable.HISTORIES.createEncodedWrite(key, history));
-        } else {
-            histories.remove(key);
+        } else if (histories.remove(key) != null) {
             writer.accept(AccessTable.HISTORIES.createWrite(key, null));
         }
+    }
+
+    private static void applyChange(
+            Change change, LongFunction<ByteString> reader, BiConsumer<Long, ByteString> store) {
+        long key = change.getKey();
+        ByteString history = applyChange(reader.apply(key), change);
+        store.accept(key, history);
+        if (history.isEmpty()) {
+            store.accept(key + 1, history);
+        } else if (change.hasFormerReceiverKey()) {
+            store.accept(
+                    key + 1, addFormerReceiver(reader.apply(key + 1), reader.apply(change.getFormerReceiverKey())));
+        }
+    }
+
+    private static ByteString addFormerReceiver(ByteString formerHistory, ByteString receiverHistory) {
+        FlowHistory.Builder joined = FlowHistory.newBuilder()
+                .addAllEntries(new LinkedHashSet<>(parseEntries(formerHistory.concat(receiverHistory))));
+        while (joined.build().getSerializedSize() > MAX_FORMER_RECEIVER_BYTES) {
+            joined.removeEntries(0);
+        }
+        return joined.build().toByteString();
     }
 
     private static ByteString applyChange(ByteString history, Change change) {
@@ -197,23 +233,44 @@ final class FlowHistories {
         return AccessTable.HISTORIES.parseValue(FlowHistory.parser(), history).getEntriesList();
     }
 
+    /** Returns the changes of {@code keys} that are not merged yet. */
+    private List<Change> listQueuedChanges(Set<Long> keys) {
+        return Stream.concat(
+                        queue.values().stream()
+                                .map(entry -> entry.changes().get())
+                                .filter(changes ->
+                                        changes.historyKeys().longStream().anyMatch(keys::contains))
+                                .flatMap(changes -> changes.decodeChanges().stream()),
+                        buildChanges(newChanges).stream())
+                .filter(change -> keys.contains(change.getKey()))
+                .toList();
+    }
+
+    private List<FlowHistory.Entry> readEntries(long key) {
+        Set<Long> keys = new LongOpenHashSet(new long[] {key});
+        List<Change> changes = listQueuedChanges(keys);
+        changes.stream()
+                .filter(Change::hasFormerReceiverKey)
+                .forEach(change -> keys.add(change.getFormerReceiverKey()));
+        Map<Long, ByteString> changed = new HashMap<>();
+        LongFunction<ByteString> reader =
+                other -> changed.getOrDefault(other, histories.getOrDefault(other, ByteString.EMPTY));
+        (keys.size() == 1 ? changes : listQueuedChanges(keys))
+                .forEach(change -> applyChange(change, reader, changed::put));
+        ByteString formerHistory = reader.apply(key + 1);
+        List<FlowHistory.Entry> entries = parseEntries(formerHistory.concat(reader.apply(key)));
+        return formerHistory.isEmpty()
+                ? entries
+                : entries.stream()
+                        .distinct()
+                        .sorted(Comparator.comparingLong(FlowHistory.Entry::getChangedAtMs)
+                                .thenComparingLong(FlowHistory.Entry::getRevision))
+                        .toList();
+    }
+
     FlowHistory getHistory(String flowId) {
-        long key = computeKey(flowId);
-        ByteString history = histories.getOrDefault(key, ByteString.EMPTY);
-        for (Change change : Iterables.concat(
-                Iterables.concat(Iterables.transform(
-                        Iterables.filter(
-                                Iterables.transform(
-                                        queue.values(), entry -> entry.changes().get()),
-                                changes -> changes.historyKeys().contains(key)),
-                        EncodedChanges::decodeChanges)),
-                buildChanges(newChanges))) {
-            if (change.getKey() == key) {
-                history = applyChange(history, change);
-            }
-        }
         List<FlowHistory.Entry> entries = new ArrayList<>();
-        for (FlowHistory.Entry later : parseEntries(history)) {
+        for (FlowHistory.Entry later : readEntries(computeKey(flowId))) {
             entries.replaceAll(entry -> addLatencies(entry, later));
             entries.add(later);
         }

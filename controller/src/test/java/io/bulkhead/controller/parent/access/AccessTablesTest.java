@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.AlarmRecord;
 import io.bulkhead.protocol.AuditItem;
@@ -27,11 +28,14 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each table stays within its limit, and a new leader continues from what the previous one wrote. */
 class AccessTablesTest {
@@ -347,6 +351,30 @@ class AccessTablesTest {
                 .containsExactly("e1 1", "e1 2", "e2 3", "e3 4");
 
         histories.removeHistory(successor);
+        histories.writeQueuedChanges(false);
+        assertThat(AccessTable.HISTORIES.getEntries(store)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changesOfPresentReceiversDisplaceNoEntryOfFormerOnes(boolean isBusy) {
+        FlowHistories histories = new FlowHistories(store, this::applyWrite);
+        for (int index = 0; index < 16; index++) {
+            histories.addChange(createReceiver("e" + index, "e" + index, 1), 0);
+            FlowRecord omitted = createReceiver("e" + index, "last", 2).toBuilder()
+                    .setState(FlowState.DELETED)
+                    .build();
+            histories.addChange(omitted, 0);
+            histories.removeHistory(omitted);
+        }
+        IntStream.range(2, 30).forEach(revision -> histories.addChange(createReceiver("last", "last", revision), 0));
+        histories.writeQueuedChanges(isBusy);
+
+        assertThat(histories.getHistory("s").getEntriesList())
+                .hasSize(2 * 16 + FlowHistories.MAX_ENTRY_COUNT)
+                .isSortedAccordingTo(Comparator.comparingLong(FlowHistory.Entry::getRevision));
+
+        histories.removeHistory(createReceiver("last", "last", 29));
         histories.writeQueuedChanges(false);
         assertThat(AccessTable.HISTORIES.getEntries(store)).isEmpty();
     }
