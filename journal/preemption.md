@@ -33,7 +33,8 @@ These options were compared on paper; only the last was built.
 | Count each start against all domains of the flow's lost path, and give the flows that avoid the domain with the highest count a second budget | Chosen. A liar is on the path of each flow that it fails, so no count exceeds its own. |
 
 The second budget applies only once the first is exhausted, and after a quarter of a deadline, so a small failure keeps the order of priority. Its trials are charged to the first as well, so the share of the controller's time stays a quarter.
-With regions the counts are by region, so a bystander inside the liar's region still waits. Two liars can exhaust both budgets.
+With regions, a second set of counts and a third budget do the same for the domains in them. With one set for both, a lying region could name another domain for each flow, and use up
+the budget of the flows that avoid it. Two liars can exhaust two budgets.
 
 A futile trial's delay grew to 64 s, and no release of capacity ended it. The trial now keeps its failed search's cut, with the credits, as a refusal does, and is repeated when that lapses.
 

@@ -122,6 +122,24 @@ The goal was 30,000 seeds in each mode. Five shared cores and 75 minutes allowed
 
 Commit 300e7a39 has that fix, and those for [910035](bugs/bug-unread-prefix.md) and [31544808](bugs/bug-activated-route-unverified.md).
 
+## Seeds before release 0.6.0
+
+The goal was 5,000 in each mode. One core of a busy machine ran about one seed a second, and one with a lying replica in three.
+
+| Commit | Mode | Seeds | Failed |
+| --- | --- | --- | --- |
+| 0fdca3c7 | two tiers | 611000000-611000399 | none |
+| 0fdca3c7 | `--tiers 3` | 612000000-612000399 | none |
+| 0fdca3c7 | `--tiers 4` | 613000000-613000399 | 613000214, an exception: [fixed](bugs/bug-restored-region-report-stops-leader.md). 613000306, `TRUE_STATUS`: [open](bugs/bug-ended-loss-in-region-shows-for-minutes.md). |
+| 0fdca3c7 | `--parent liar` | 614000000-614000399 | 614000093, `FAIL_STATIC`: a path was shut 4.4 s after its repair, when its paused source returned. |
+| 3da75aac | `--tiers 3` | 613000400-613000799 | none |
+| 3da75aac | `--profile maintenance --tiers 3` | 611000400-611000799 | 611000677, `GROUP_DIVERSITY`: [fixed](bugs/bug-member-shares-adopted-path.md) |
+| 3da75aac | `--profile maintenance` | 612000400-612000799 | 612000454, a fault of the new scenario |
+
+The profile `maintenance` adds what the others lack: restores by an operator, also of the top group, changed inventories, rejected puts, and children that are late but in order. It is a profile of its own, so that pinned seeds keep their scenarios.
+Its restore of the top group loses paths, and no request; `RollbackSweepTest` has those. In seed 612000454 a flow's source was restored too, so its path had no known revision, and was committed again over the same links.
+The scenario now permits moves without a loss after such a restore.
+
 ## Seeds run with 0.3.0
 
 | Mode | Seeds | Failed |

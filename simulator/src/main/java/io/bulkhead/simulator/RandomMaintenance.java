@@ -61,6 +61,10 @@ final class RandomMaintenance {
         for (Group group : cluster.getGroups()) {
             if (group.getId().equals(Network.PARENT_GROUP) || scheduler.drawChance(0.3)) {
                 group.restoreBackup(scheduler.drawDuration(10 * MILLISECOND_NS, 2_500 * MILLISECOND_NS));
+                if (!group.getId().equals(Network.PARENT_GROUP)) {
+                    // No group then knows which request a later path is for, so it is replaced, without a loss.
+                    simulation.checker().permitMoves();
+                }
             }
         }
         simulation.quiescence().waitUntilParentAnswers();

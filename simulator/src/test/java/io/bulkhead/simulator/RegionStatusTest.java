@@ -22,8 +22,7 @@ class RegionStatusTest {
     private final ChainFixture fixture = new ChainFixture(
             Conditions.FAST, Map.of("a", "west", "b", "west", "c", "east", "e", "east"), "200 a b c e");
 
-    @Test
-    void newLeaderKeepsShowingALossInTheLastRegion() {
+    private FlowSpec startLossyFlow() {
         FlowSpec flow = fixture.startFlow("a", "e");
         fixture.runForMs(2_000);
         AtomicInteger packetCount = new AtomicInteger();
@@ -31,6 +30,12 @@ class RegionStatusTest {
                 true, wire -> wire.equals(fixture.getWire("c-e")) && packetCount.getAndIncrement() % 4 == 0);
         fixture.runForMs(5_000);
         checkState(getCause(flow) == FlowHealth.Cause.PACKET_LOSS);
+        return flow;
+    }
+
+    @Test
+    void newLeaderKeepsShowingALossInTheLastRegion() {
+        FlowSpec flow = startLossyFlow();
 
         replaceTopLeader();
 

@@ -100,6 +100,12 @@ public final class MemberLimits {
         return limitsByEndpoint.get(source.getNumber());
     }
 
+    /** Returns the leaf number of the domain that has {@code endpoint}, or the child's own if that is unknown. */
+    public int findLeaf(EndpointEntry endpoint) {
+        Limit limit = findLimit(endpoint);
+        return limit == null ? region : topology.findLeaf(limit.id());
+    }
+
     public int computeWeight(Limit limit) {
         return limit.endpoints().stream()
                 .mapToInt(flows.weights::getEndpointWeight)

@@ -16,7 +16,9 @@ final class TrialBudget {
         /** Nothing suggests that the flow's futile trial will now end otherwise. */
         REPEATED(50),
         /** Other domains' trials have exhausted {@link #ORDINARY}, and this one starts nevertheless. */
-        BYSTANDER(4);
+        BYSTANDER(4),
+        /** The same for the trials of other domains in a region. A lying region can exhaust it, so it is apart from {@link #BYSTANDER}. */
+        MEMBER_BYSTANDER(4);
 
         /** The account may take this fraction of the time. */
         private final int shareDivisor;

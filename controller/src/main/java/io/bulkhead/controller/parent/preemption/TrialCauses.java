@@ -11,19 +11,22 @@ final class TrialCauses {
     /** All counts are halved when one reaches this. */
     private static final int MAX_COUNT = 32;
 
+    private final int firstLeaf;
     private final int[] counts;
     private final BitSet busiestDomains = new BitSet();
 
-    TrialCauses(int domainCount) {
-        counts = new int[domainCount];
+    /** It counts the leaf numbers from {@code firstLeaf} to before {@code endLeaf}. */
+    TrialCauses(int firstLeaf, int endLeaf) {
+        this.firstLeaf = firstLeaf;
+        counts = new int[endLeaf - firstLeaf];
     }
 
     void recordStart(BitSet suspects) {
-        suspects.stream().forEach(domain -> counts[domain]++);
+        suspects.get(firstLeaf, firstLeaf + counts.length).stream().forEach(index -> counts[index]++);
         int maxCount = Arrays.stream(counts).max().orElse(0);
-        for (int domain = 0; domain < counts.length; domain++) {
-            busiestDomains.set(domain, counts[domain] == maxCount);
-            counts[domain] /= maxCount < MAX_COUNT ? 1 : 2;
+        for (int index = 0; index < counts.length; index++) {
+            busiestDomains.set(firstLeaf + index, maxCount > 0 && counts[index] == maxCount);
+            counts[index] /= maxCount < MAX_COUNT ? 1 : 2;
         }
     }
 

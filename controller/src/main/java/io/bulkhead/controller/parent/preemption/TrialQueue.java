@@ -6,10 +6,14 @@ import io.bulkhead.controller.parent.preemption.TrialBudget.Account;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.routing.BoundaryTopology;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -67,7 +71,7 @@ final class TrialQueue {
         long epoch;
         long trialEndNs;
 
-        /** The domains that may have caused its next trial. */
+        /** The leaf numbers of the children, and of the domains in them, that may have caused its next trial. */
         final BitSet suspects = new BitSet();
 
         Entry(Flow flow) {
@@ -87,7 +91,7 @@ final class TrialQueue {
     }
 
     private final ParentContext parent;
-    private final TrialCauses causes;
+    private final Map<Account, TrialCauses> causesByAccount = new EnumMap<>(Account.class);
     private final Map<Flow, Entry> entries = new LinkedHashMap<>();
     private final NavigableSet<Entry> dueEntries =
             new TreeSet<>(Comparator.<Entry, Boolean>comparing(entry -> entry.isRepeated)
@@ -104,7 +108,13 @@ final class TrialQueue {
 
     TrialQueue(ParentContext parent) {
         this.parent = parent;
-        causes = new TrialCauses(parent.topology().getDomainCount());
+        int childCount = parent.topology().getDomainCount();
+        causesByAccount.put(Account.BYSTANDER, new TrialCauses(0, childCount));
+        if (parent.topology().hasRegions()) {
+            causesByAccount.put(
+                    Account.MEMBER_BYSTANDER,
+                    new TrialCauses(childCount, parent.topology().getLeafCount()));
+        }
     }
 
     boolean isEmpty() {
@@ -140,9 +150,18 @@ final class TrialQueue {
             entry.queuedNs = nowNs;
             for (Flow direction : entry.flow.getDirections()) {
                 Arrays.stream(direction.getFormerDomains()).forEach(entry.suspects::set);
+                direction.getFormerLeafIds().stream()
+                        .mapToInt(parent.topology()::findLeaf)
+                        .filter(leaf -> leaf != BoundaryTopology.NO_DOMAIN)
+                        .forEach(entry.suspects::set);
             }
-            entry.suspects.set(entry.flow.source.getDomain());
-            entry.suspects.set(entry.flow.destination.getDomain());
+            for (EndpointEntry endpoint : List.of(entry.flow.source, entry.flow.destination)) {
+                entry.suspects.set(endpoint.getDomain());
+                entry.suspects.set(parent.children()
+                        .getChild(endpoint.getDomain())
+                        .memberLimits
+                        .findLeaf(endpoint));
+            }
         }
     }
 
@@ -156,29 +175,35 @@ final class TrialQueue {
             Account account = dueEntries.first().isRepeated ? Account.REPEATED : Account.ORDINARY;
             return budget.hasCredit(account, nowNs) ? takeTurn(dueEntries.first(), account) : null;
         }
-        Entry bystander = budget.hasCredit(Account.BYSTANDER, nowNs) ? findBystander(nowNs) : null;
-        return bystander == null ? null : takeTurn(bystander, Account.BYSTANDER);
-    }
-
-    /** The order of priority holds for a quarter of a deadline. After that, a flow does not wait for the trials of a domain that it avoids. */
-    private @Nullable Entry findBystander(long nowNs) {
         if (nowNs < nextBystanderScanNs) {
             return null;
         }
+        for (Map.Entry<Account, TrialCauses> causes : causesByAccount.entrySet()) {
+            if (budget.hasCredit(causes.getKey(), nowNs)) {
+                Entry bystander = findBystander(causes.getValue(), nowNs);
+                nextBystanderScanNs = bystander == null ? nowNs + BYSTANDER_SCAN_INTERVAL_NS : nowNs;
+                if (bystander != null) {
+                    return takeTurn(bystander, causes.getKey());
+                }
+            }
+        }
+        return null;
+    }
+
+    /** The order of priority holds for a quarter of a deadline. After that, a flow does not wait for the trials of a domain that it avoids. */
+    private @Nullable Entry findBystander(TrialCauses causes, long nowNs) {
         long maxQueuedNs = nowNs - parent.getSettings().deadlineNs() / 4;
-        Entry bystander = dueEntries.stream()
+        return dueEntries.stream()
                 .takeWhile(entry -> !entry.isRepeated)
                 .filter(entry -> (entry.queuedNs <= maxQueuedNs || entry.equals(dueEntries.first()))
                         && causes.avoidsBusiestDomain(entry.suspects))
                 .findFirst()
                 .orElse(null);
-        nextBystanderScanNs = bystander == null ? nowNs + BYSTANDER_SCAN_INTERVAL_NS : nowNs;
-        return bystander;
     }
 
     private Turn takeTurn(Entry entry, Account account) {
         dueEntries.remove(entry);
-        causes.recordStart(entry.suspects);
+        causesByAccount.values().forEach(causes -> causes.recordStart(entry.suspects));
         entry.suspects.clear();
         entry.isWaiting = false;
         entry.hasFutileResult = false;

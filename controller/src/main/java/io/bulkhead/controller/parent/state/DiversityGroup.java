@@ -74,7 +74,8 @@ public final class DiversityGroup {
                     long revision = switch (path.getState()) {
                         case PREPARING -> member.revision;
                         case OFFERED -> direction.offeredRevision;
-                        case LIVE -> direction.pathsRevision;
+                        // The revision is unknown if the path's source has lost its state too.
+                        case LIVE -> direction.pathsRevision == 0 ? member.groupRevision : direction.pathsRevision;
                         case BROKEN, DRAINING, RELEASED -> -1;
                     };
                     if (revision >= member.groupRevision) {

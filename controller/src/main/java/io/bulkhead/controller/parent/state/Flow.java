@@ -65,6 +65,7 @@ public final class Flow {
 
     List<Path> livePaths = List.of();
     int[] formerDomains = IntArrays.EMPTY_ARRAY;
+    List<String> formerLeafIds = List.of();
     List<PathRecord> pinnedPaths = List.of();
     List<Long> groupPairIds = List.of();
     long pathsRevision;
@@ -214,6 +215,11 @@ public final class Flow {
     /** Returns the domains of the route that it has left last. The caller must not change the result. */
     public int[] getFormerDomains() {
         return formerDomains;
+    }
+
+    /** Returns {@code RouteRecord.domains} of the same route. */
+    public List<String> getFormerLeafIds() {
+        return formerLeafIds;
     }
 
     /** Returns those of {@link #getPaths} that carry packets. */

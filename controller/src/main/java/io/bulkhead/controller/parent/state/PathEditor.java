@@ -437,6 +437,7 @@ public final class PathEditor {
         if (path.getState() == PathState.LIVE) {
             PinnedPaths.recordLoss(path);
             path.direction.formerDomains = path.route == null ? IntArrays.EMPTY_ARRAY : path.route.domains;
+            path.direction.formerLeafIds = path.route == null ? List.of() : path.route.record.getDomainsList();
             path.direction.livePaths = omitPath(path.direction.livePaths, path);
         }
         path.enterState(next);

@@ -1,7 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
 import io.bulkhead.controller.parent.child.Child;
-import io.bulkhead.controller.parent.child.MemberLimits;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.model.EndpointEntry;
@@ -76,8 +75,6 @@ public final class HopReports {
     }
 
     private boolean isEndpointIn(EndpointEntry endpoint, int leaf) {
-        Child child = context.children.getChild(endpoint.getDomain());
-        MemberLimits.Limit member = child.isRegion ? child.memberLimits.findLimit(endpoint) : null;
-        return member != null && context.parent.topology().findLeaf(member.id()) == leaf;
+        return context.children.getChild(endpoint.getDomain()).memberLimits.findLeaf(endpoint) == leaf;
     }
 }
