@@ -51,7 +51,10 @@ final class DomainRecovery {
     /** Returns the Hello's statuses. That of an assigned flow has its real key, and is unconfirmed until the domain answers. */
     List<IngressStatus> assignFlows() {
         List<IngressStatus> statuses = hello.getReport().getIngressesList();
-        Map<Long, EntryMatch> matches = collectUnassignedMatches();
+        Map<Long, EntryMatch> formerMatches = collectFormerMatches();
+        // By the child's key: the match of each flow that needs an assignment if the Hello has its status.
+        Map<Long, EntryMatch> matches = new HashMap<>(formerMatches);
+        hello.getAdoptedFlowsList().forEach(flow -> matches.put(flow.getFlowKey(), new EntryMatch(flow)));
         if (matches.isEmpty()) {
             return statuses;
         }
@@ -71,7 +74,10 @@ final class DomainRecovery {
                 assigned.add(assignFlow(keyed, status));
                 continue;
             }
-            if (status.getRevision() != 0 && status.getUnconfirmed() && status.getPathsCount() == 0) {
+            if (status.getRevision() != 0
+                    && status.getUnconfirmed()
+                    && status.getPathsCount() == 0
+                    && !formerMatches.containsKey(status.getFlowKey())) {
                 // No switch has shown this key, so it may be that of a deleted predecessor in a region's old log.
                 assigned.add(status);
                 continue;
@@ -86,15 +92,14 @@ final class DomainRecovery {
         return assigned;
     }
 
-    /** Returns, by the child's key, the match of each flow that needs an assignment if the Hello has its status. */
-    private Map<Long, EntryMatch> collectUnassignedMatches() {
+    /** Returns the flows' matches by their former keys. Such a key is the flow's own, even if the child lists no path for it yet. */
+    private Map<Long, EntryMatch> collectFormerMatches() {
         Map<Long, EntryMatch> matches = new HashMap<>();
         for (Flow direction : child.ingressFlows) {
             if (direction.getInherited() != null) {
                 direction.getInherited().getFormerKeys().forEach(key -> matches.put(key, new EntryMatch(direction)));
             }
         }
-        hello.getAdoptedFlowsList().forEach(flow -> matches.put(flow.getFlowKey(), new EntryMatch(flow)));
         return matches;
     }
 
