@@ -25,6 +25,7 @@ the source's Hello, and prefers the stream that has paths.
 Multicast is delivered with its receiver's VLAN, so two receivers on one port get duplicates only within one VLAN. The parent's inventory got `vlan_group` for that, and not the VLAN itself:
 an inventory of an earlier release then reads as "no shared VLAN", and refuses no valid stream before `bulkhead upgrade` has rewritten it.
 
-## Open
+## Between the steps of a change
 
-If `network apply` is interrupted between the parent's step and a domain's, the parent judges puts by ports that the domain does not have yet.
+The parent judges puts by ports that the domain does not have yet. The domain [ignores a new stream](bugs/bug-put-during-network-change.md) from a port that only it knows to be shared.
+Two receivers on such a port get duplicates until the change is complete.

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.deployment.inventory.InventoryChange;
 import io.bulkhead.deployment.inventory.InventoryDiff;
 import io.bulkhead.deployment.inventory.InventoryNumbers;
+import io.bulkhead.deployment.inventory.LaterElements;
+import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.network.Inventories;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class InventoryUpdateTest {
     private static final String WITH_LAN = TWO_DOMAINS.replace("\"ip\": \"10.0.0.1\"", """
@@ -198,6 +201,53 @@ final class InventoryUpdateTest {
 
         assertThat(InventoryNumbers.renumberParent(parent, extended).getRemovedDomainsList())
                 .containsExactly("east");
+    }
+
+    @Test
+    void backupOfAnotherDeploymentGetsTheLaterElements() throws IOException {
+        Inventories initialized = TestNetworks.split(root, addEndpoints("north-a", "north-b"));
+
+        DomainInventory merged =
+                LaterElements.addLaterElements(north, initialized.domains().get(0));
+
+        assertThat(merged.getLegIdKey()).isEqualTo(north.getLegIdKey());
+        assertThat(merged.getEndpointsList())
+                .isEqualTo(initialized.domains().get(0).getEndpointsList());
+        assertThat(LaterElements.addLaterElements(parent, initialized.parent())).isEqualTo(initialized.parent());
+    }
+
+    @Test
+    void laterEndpointsOfOneSwitchAreOmittedFromABackup() throws IOException {
+        Inventories initialized = TestNetworks.split(root, addEndpoints("north-b", "north-b"));
+
+        assertThat(LaterElements.addLaterElements(north, initialized.domains().get(0)))
+                .isEqualTo(north);
+    }
+
+    @Test
+    void backupKeepsALinkThatTheNewNetworkLacks() throws IOException {
+        assertThat(mergeWithoutSecondRing().getLinksList()).isEqualTo(north.getLinksList());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void backupGetsTheLaterElementsOfANetworkThatAlsoLostOne() throws IOException {
+        assertThat(mergeWithoutSecondRing().getEndpointsList())
+                .map(AccessPort::getId)
+                .contains("rtu-1", "rtu-2");
+    }
+
+    private DomainInventory mergeWithoutSecondRing() throws IOException {
+        String network = addEndpoints("north-a", "north-b").replaceAll(".*\"ring-2\".*\n", "");
+        return LaterElements.addLaterElements(
+                north, TestNetworks.split(root, network).domains().get(0));
+    }
+
+    private static String addEndpoints(String firstSwitch, String secondSwitch) {
+        return TWO_DOMAINS.replace("\"10.0.0.2\"}", """
+                "10.0.0.2"},
+                {"id": "rtu-1", "switch": "%s", "port": 10, "ip": "10.0.0.3"},
+                {"id": "rtu-2", "switch": "%s", "port": 11, "ip": "10.0.0.4"}""".formatted(firstSwitch, secondSwitch));
     }
 
     private Update renumber(String json) throws IOException {

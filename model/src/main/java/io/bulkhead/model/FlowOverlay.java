@@ -34,6 +34,11 @@ public final class FlowOverlay {
         default int countMembers(String group) {
             return 0;
         }
+
+        /** Returns the diversity group that counts the flow {@code id}, or "". A request that is only stored is in none. */
+        default String getGroup(String id) {
+            return "";
+        }
     }
 
     private final Base base;
@@ -100,15 +105,19 @@ public final class FlowOverlay {
     /** Returns the error of a put of {@code spec} if it would add a member to a full diversity group. */
     public @Nullable InvalidFieldException findGroupConflict(FlowSpec spec) {
         String group = spec.getDiversityGroup();
-        FlowSpec replaced = findById(spec.getId());
         if (group.isEmpty()
-                || (replaced != null && replaced.getDiversityGroup().equals(group))
+                || getGroup(spec.getId()).equals(group)
                 || base.countMembers(group) + memberCountDeltas.getOrDefault(group, 0)
                         < FlowSpecs.MAX_GROUP_MEMBER_COUNT) {
             return null;
         }
         return new InvalidFieldException(
                 "diversity_group", group, "already has " + FlowSpecs.MAX_GROUP_MEMBER_COUNT + " members, the maximum");
+    }
+
+    private String getGroup(String id) {
+        FlowSpec changed = changesById.get(id);
+        return changed != null ? changed.getDiversityGroup() : hasChange(id) ? "" : base.getGroup(id);
     }
 
     public void putFlow(FlowSpec spec) {
@@ -120,10 +129,10 @@ public final class FlowOverlay {
 
     public void deleteFlow(String id) {
         FlowSpec spec = findById(id);
+        memberCountDeltas.merge(getGroup(id), -1, Integer::sum);
         changesById.put(id, null);
         if (spec != null) {
             changesByMatch.removeOwner(listSelectors(spec), spec);
-            memberCountDeltas.merge(spec.getDiversityGroup(), -1, Integer::sum);
         }
     }
 

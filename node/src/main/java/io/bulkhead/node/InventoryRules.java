@@ -18,6 +18,7 @@ import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.protocol.DrainList;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
@@ -118,6 +119,20 @@ enum InventoryRules {
         }
 
         @Override
+        String explainUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
+            BitSet ahead = DomainUsage.findAheadSwitches(store);
+            List<String> ids = DomainInventory.parseFrom(inventory).getSwitchesList().stream()
+                    .filter(entry -> ahead.get(entry.getNumber()))
+                    .map(SwitchEntry::getId)
+                    .limit(MAX_LISTED_CONFLICTS)
+                    .toList();
+            return ids.isEmpty()
+                    ? ""
+                    : ". Switches " + ids + " have rules that the domain has lost, so every element counts as used;"
+                            + " connect the disconnected ones, or remove them first";
+        }
+
+        @Override
         List<Write> listChangeWrites(ByteString present, ByteString next, StoreContents store)
                 throws InvalidProtocolBufferException {
             BitSet changedLinks = new BitSet();
@@ -142,6 +157,11 @@ enum InventoryRules {
     /** Returns the elements of {@code present} that flows would still need after a change to {@code next}. */
     abstract InventoryUsage readUsage(ByteString present, ByteString next, StoreContents store)
             throws InvalidProtocolBufferException;
+
+    /** Returns what a refusal adds to its list of the elements in use. */
+    String explainUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
+        return "";
+    }
 
     /** Returns the numbers of the links that have no reservable rate, by their IDs. */
     abstract Map<String, Integer> indexUnlimitedLinks(ByteString inventory) throws InvalidProtocolBufferException;
@@ -205,13 +225,16 @@ enum InventoryRules {
             if (disruptive.isEmpty()) {
                 return null;
             }
-            InventoryUsage usage = readUsage(present, apply.getInventory(), store.get());
+            StoreContents contents = store.get();
+            InventoryUsage usage = readUsage(present, apply.getInventory(), contents);
             String conflicts = disruptive.stream()
                     .filter(change -> selectNumbers(usage, change.kind()).get(change.number()))
                     .limit(MAX_LISTED_CONFLICTS)
                     .map(InventoryChange::toString)
                     .collect(Collectors.joining("; "));
-            return conflicts.isEmpty() ? null : "flows still use the elements of: " + conflicts;
+            return conflicts.isEmpty()
+                    ? null
+                    : "flows still use the elements of: " + conflicts + explainUsage(present, contents);
         } catch (InvalidProtocolBufferException e) {
             return "the inventory is malformed: " + e.getMessage();
         }

@@ -1,9 +1,11 @@
 package io.bulkhead.routing;
 
+import com.google.common.hash.Hashing;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.Site;
+import io.bulkhead.model.match.MatchRules;
 import io.bulkhead.protocol.AccessCosts;
 import io.bulkhead.protocol.ChildBoundary;
 import io.bulkhead.protocol.CostAdvertisement;
@@ -22,7 +24,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -33,7 +37,7 @@ import java.util.stream.IntStream;
 public final class BoundaryFilter {
     private final IntSet ports = new IntOpenHashSet();
     private final Int2ObjectMap<Site> portSites = new Int2ObjectOpenHashMap<>();
-    private final IntSet endpoints;
+    private final IntSet endpoints = new IntOpenHashSet();
     private final IntSet sharedSrlgs;
 
     /** The parent's sites of these ports are too far apart for the child's latencies. No costs name them. */
@@ -46,7 +50,7 @@ public final class BoundaryFilter {
                 portSites.put(port.getNumber(), port.getSite());
             }
         }
-        endpoints = new IntOpenHashSet(boundary.getEndpointsList());
+        boundary.getEndpointsList().forEach(endpoint -> endpoints.add(endpoint.getNumber()));
         sharedSrlgs = new IntOpenHashSet(boundary.getSharedSrlgsList());
     }
 
@@ -65,13 +69,29 @@ public final class BoundaryFilter {
                 }
             }
         }
+        Map<String, Integer> portGroups = new HashMap<>();
         for (EndpointEntry endpoint : inventory.getEndpointsList()) {
             if (endpoint.getDomain() == childNumber) {
-                boundary.addEndpoints(endpoint.getNumber());
+                boundary.addEndpointsBuilder()
+                        .setNumber(endpoint.getNumber())
+                        .setAddressHash(hashAddresses(endpoint))
+                        .setPortGroup(portGroups.computeIfAbsent(
+                                MatchRules.getPortGroup(endpoint), unused -> endpoint.getNumber()));
             }
         }
         inventory.getSharedSrlgsList().forEach(srlg -> boundary.addSharedSrlgs(srlg.getNumber()));
         return boundary.build();
+    }
+
+    /** Covers the fields of an endpoint that a parent and its child both have, and change only while no flow uses it. */
+    public static long hashAddresses(EndpointEntry endpoint) {
+        return Hashing.farmHashFingerprint64()
+                .hashBytes(EndpointEntry.newBuilder()
+                        .setIp(endpoint.getIp())
+                        .addAllPrefixes(endpoint.getPrefixesList())
+                        .build()
+                        .toByteArray())
+                .asLong();
     }
 
     public Report filterReport(Report report) {

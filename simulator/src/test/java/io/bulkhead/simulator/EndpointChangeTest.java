@@ -17,9 +17,12 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.TrustState;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.runtime.Conditions;
+import io.bulkhead.simulator.runtime.Host;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -37,6 +40,7 @@ class EndpointChangeTest {
     private static final String BORDER_ENDPOINT = getEndpointId("a", 1);
     private static final String REMOTE_ENDPOINT = getEndpointId("b", 1);
     private static final int UNUSED_NUMBER = 20;
+    private static final int NEW_IP = 10 << 24 | 77;
 
     private ChainFixture chain;
 
@@ -132,8 +136,10 @@ class EndpointChangeTest {
         }
         DomainInventory.Builder next = getDomainInventory("a").toBuilder();
         removeLeaf(next);
-        assertThat(DomainUsage.read(getDomainInventory("a"), next.build(), copyStore("a")))
-                .isEqualTo(new InventoryUsage());
+        InventoryUsage usage = DomainUsage.read(getDomainInventory("a"), next.build(), copyStore("a"));
+        assertThat(usage.switches().get(0)).isFalse();
+        assertThat(usage.links().stream()).isEmpty();
+        assertThat(usage.endpoints().stream()).isSubsetOf(1);
         parentIds.forEach(id -> changeParent(id, EndpointChangeTest::removeLeaf));
         changeDomain("a", EndpointChangeTest::removeLeaf);
 
@@ -155,6 +161,82 @@ class EndpointChangeTest {
 
         assertThat(chain.isForwarding(flow)).isTrue();
         assertThat(usage.endpoints().stream()).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1})
+    void linksOfLostRulesAtAnUnreadSwitchAreInUse(int unreadCount) {
+        start(false);
+        FlowSpec flow = putFlow(LEAF_ENDPOINT, REMOTE_ENDPOINT);
+        List<Host> unread = chain.fabric.getDomainSwitches("a").stream()
+                .limit(unreadCount)
+                .map(SwitchNode::getHost)
+                .toList();
+        unread.forEach(Host::closeConnections);
+        unread.forEach(host -> host.setIsolated(true));
+        getGroup("a").loseDisks(false, SECOND_NS);
+        chain.runForMs(12_000);
+        DomainInventory present = getDomainInventory("a");
+        DomainInventory next = present.toBuilder().clearLinks().build();
+
+        assertThat(chain.isForwarding(flow)).isTrue();
+        assertThat(DomainUsage.read(present, next, copyStore("a")).links().stream())
+                .containsExactly(0);
+        unread.forEach(host -> host.setIsolated(false));
+        chain.runForMs(12_000);
+        chain.deleteFlow(flow, 6_000);
+        assertThat(DomainUsage.read(present, next, copyStore("a"))).isEqualTo(new InventoryUsage());
+    }
+
+    /** The flows are put after the first {@code stepCount} steps of the change. */
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "true, 2"})
+    void flowsWaitUntilAllGroupsHaveTheNewAddress(boolean hasRegion, int stepCount) {
+        start(hasRegion);
+        FlowSpec bystander = putFlow(TWIN_ENDPOINT, REMOTE_ENDPOINT);
+        List<String> groupIds = hasRegion ? List.of(PARENT_GROUP, REGION, "a") : List.of(PARENT_GROUP, "a");
+        groupIds.subList(0, stepCount).forEach(this::changeLeafAddress);
+
+        List<FlowSpec> flows = putFlowsOfLeaf();
+
+        for (String id : groupIds.subList(stepCount, groupIds.size())) {
+            chain.runForMs(8_000);
+            assertThat(flows).map(flow -> chain.getRecord(flow).getState()).containsOnly(FlowState.REFUSED);
+            InventoryUsage usage = id.equals("a")
+                    ? DomainUsage.read(getDomainInventory(id), copyStore(id))
+                    : ParentUsage.read(getParentInventory(id), copyStore(id));
+            assertThat(usage.endpoints().get(0)).as(id).isFalse();
+            assertThat(chain.getTrustState("a")).isEqualTo(TrustState.HEALTHY);
+            changeLeafAddress(id);
+        }
+        assertThat(flows).map(flow -> chain.getRecord(flow).getState()).containsOnly(FlowState.INSTALLED);
+        assertInstalled(bystander);
+    }
+
+    @Test
+    void flowWaitsUntilItsSourceDomainHasLostItsDestination() {
+        start(false);
+        changeParent(
+                PARENT_GROUP,
+                parent -> parent.getEndpointsBuilder(parent.getEndpointsCount() - 1)
+                        .setDomain(1));
+        AccessPort twin = getDomainInventory("a").getEndpoints(2);
+        changeDomain("b", domain -> domain.addEndpoints(twin.toBuilder().setSwitchPort(UNUSED_NUMBER)));
+
+        FlowSpec flow = putFlow(LEAF_ENDPOINT, TWIN_ENDPOINT);
+        chain.runForMs(8_000);
+
+        assertThat(DomainUsage.read(getDomainInventory("a"), copyStore("a"))).isEqualTo(new InventoryUsage());
+        changeDomain("a", domain -> domain.removeEndpoints(2));
+        assertThat(chain.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
+    private void changeLeafAddress(String groupId) {
+        if (groupId.equals("a")) {
+            changeDomain(groupId, domain -> domain.getEndpointsBuilder(0).setIp(NEW_IP));
+        } else {
+            changeParent(groupId, parent -> parent.getEndpointsBuilder(0).setIp(NEW_IP));
+        }
     }
 
     private void start(boolean hasRegion) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.RefusalReason;
@@ -25,6 +26,7 @@ import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -326,6 +328,35 @@ class RestoredRequestsTest {
         restoreParent();
 
         assertThat(new OrphanClient(chain).listOrphans()).map(Orphan::getSpec).containsExactly(lost);
+    }
+
+    @Test
+    void withheldFlowIsNoMemberOfItsDiversityGroup() {
+        start(false);
+        Supplier<FlowSpec.Builder> members = () -> chain.createFlow("a", "c").setDiversityGroup("relays");
+        FlowSpec withheld = chain.putFlow(members.get(), 500);
+        for (int count = 1; count < FlowSpecs.MAX_GROUP_MEMBER_COUNT; count++) {
+            chain.putFlow(members.get(), 100);
+        }
+        getParent().saveBackup();
+        chain.deleteFlow(withheld, 1_000);
+        restoreParent();
+        assertWithheld(withheld);
+        List<LeaderMessage> replies = new ArrayList<>();
+
+        Submit.Builder submit = Submit.newBuilder()
+                .addChanges(FlowChange.newBuilder().setPut(members.get()))
+                .addChanges(FlowChange.newBuilder().setPut(withheld))
+                .addChanges(FlowChange.newBuilder().setDelete(withheld.getId()))
+                .addChanges(FlowChange.newBuilder().setPut(members.get()));
+        chain.cluster
+                .getOperator()
+                .sendRequest(GatewayMessage.newBuilder().setSubmit(submit.setDryRun(true)), replies::add);
+        chain.runForMs(500);
+
+        assertThat(replies.get(0).getSubmitReply().getOutcomesList())
+                .map(outcome -> outcome.toString().contains("already has 8 members"))
+                .containsExactly(false, true, false, true);
     }
 
     private void start(boolean hasRegions) {

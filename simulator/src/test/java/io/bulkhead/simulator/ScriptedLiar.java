@@ -10,6 +10,7 @@ import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.Welcome;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ScriptedLiar implements DomainWrapper {
     /** One domain's behavior, which is honest until a field is set. */
     static final class Script {
+        UnaryOperator<Welcome> welcomeFilter = UnaryOperator.identity();
         UnaryOperator<Commands> commandFilter = UnaryOperator.identity();
         UnaryOperator<Report> reportFilter = UnaryOperator.identity();
         UnaryOperator<ChildMessage> helloFilter = UnaryOperator.identity();
@@ -30,6 +32,19 @@ final class ScriptedLiar implements DomainWrapper {
         int reportCount;
         private @Nullable Connection<ChildMessage> connection;
         private @Nullable DataPlane dataPlane;
+
+        private ParentMessage filterMessage(ParentMessage message) {
+            if (message.hasWelcome()) {
+                return message.toBuilder()
+                        .setWelcome(welcomeFilter.apply(message.getWelcome()))
+                        .build();
+            }
+            return message.hasCommands()
+                    ? message.toBuilder()
+                            .setCommands(commandFilter.apply(message.getCommands()))
+                            .build()
+                    : message;
+        }
 
         /** Bypasses {@link #reportFilter}. */
         void sendReport(Report.Builder report) {
@@ -71,12 +86,7 @@ final class ScriptedLiar implements DomainWrapper {
         Script script = getScript(domainId);
         return new RewritingHandler<>(
                 handler,
-                (message, receiver) -> receiver.accept(
-                        message.hasCommands()
-                                ? message.toBuilder()
-                                        .setCommands(script.commandFilter.apply(message.getCommands()))
-                                        .build()
-                                : message),
+                (message, receiver) -> receiver.accept(script.filterMessage(message)),
                 (message, connection) -> {
                     script.connection = connection;
                     if (message.hasHello()) {

@@ -6,6 +6,7 @@ import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.controller.parent.StoredRequests;
+import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.FlowSpec;
@@ -19,11 +20,14 @@ import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Lan;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
+import io.bulkhead.protocol.ChildBoundary;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
+import io.bulkhead.routing.BoundaryFilter;
+import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.cluster.ParentMode;
@@ -234,10 +238,22 @@ class StoredRequestTest {
         fabric = new Fabric(scheduler, new Network(hosts.domains(), hosts.switches(), hosts.links(), endpoints));
         Map<String, String> regionIds = hasRegions ? Map.of("a", "west", "e", "east") : Map.of();
         cluster = new Cluster(scheduler, fabric, regionIds, liar, ParentMode.MODEL);
+        hideEarlierEndpoints();
         restartParent(edit);
         ParentInventory.Builder inventory = cluster.getParentInventories().get(PARENT_GROUP).toBuilder();
         inventory.getEndpointsBuilderList().forEach(edit);
         return inventory.build();
+    }
+
+    /** The children have the final inventory throughout, and would take no flow at an endpoint that their parent knows differently. */
+    private void hideEarlierEndpoints() {
+        BoundaryTopology topology =
+                new BoundaryTopology(cluster.getParentInventories().get(PARENT_GROUP));
+        for (DomainEntry child : topology.getInventory().getDomainsList()) {
+            ChildBoundary boundary = BoundaryFilter.createBoundary(topology, child.getNumber());
+            liar.getScript(child.getId()).welcomeFilter =
+                    welcome -> welcome.toBuilder().setBoundary(boundary).build();
+        }
     }
 
     private static Endpoint createLan(String id, Switch element, int index, int vlanId) {

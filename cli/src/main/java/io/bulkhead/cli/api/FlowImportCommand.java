@@ -62,7 +62,7 @@ final class FlowImportCommand extends ApiCommand {
     /** How the valid rows compare with the stored flows. */
     private record Difference(int newCount, int unchangedCount, List<String> replacedIds) {}
 
-    private record StoredFlow(FlowSpec spec, long revision, boolean isRefused, boolean isWithheld) {}
+    private record StoredFlow(FlowSpec spec, long revision, boolean isRefused, boolean isWithheld, boolean isInert) {}
 
     /** {@code deleted} counts the flows that another client has deleted since. */
     private record States(long installed, long refused, long pending, long deleted) {}
@@ -139,7 +139,11 @@ final class FlowImportCommand extends ApiCommand {
                 storedFlows.put(
                         flow.id(),
                         new StoredFlow(
-                                flow.spec(), flow.revision(), flow.state() == FlowState.REFUSED, isWithheld(flow)));
+                                flow.spec(),
+                                flow.revision(),
+                                flow.state() == FlowState.REFUSED,
+                                isWithheld(flow),
+                                isInert(flow)));
             }
         });
     }
@@ -147,6 +151,13 @@ final class FlowImportCommand extends ApiCommand {
     private static boolean isWithheld(Flow flow) {
         return flow.reason() == RefusalReason.WITHHELD
                 || flow.receivers().stream().anyMatch(receiver -> receiver.reason() == RefusalReason.WITHHELD);
+    }
+
+    /** Such a request is only stored, and has neither a match nor a diversity group. */
+    private static boolean isInert(Flow flow) {
+        return flow.receivers().isEmpty()
+                && flow.paths().isEmpty()
+                && (flow.reason() == RefusalReason.WITHHELD || flow.reason() == RefusalReason.INVALID_REQUEST);
     }
 
     private @Nullable FlowSpec findStoredSpec(Row row) {
@@ -158,7 +169,10 @@ final class FlowImportCommand extends ApiCommand {
     private List<Row> validateRows(BulkheadClient client, List<Row> rows) throws IOException, InterruptedException {
         Map<Integer, String> errorsByIndex = PutValidation.findErrors(
                 client,
-                storedFlows.values().stream().map(StoredFlow::spec).toList(),
+                storedFlows.values().stream()
+                        .filter(stored -> !stored.isInert())
+                        .map(StoredFlow::spec)
+                        .toList(),
                 Maps.filterValues(storedFlows, StoredFlow::isRefused).keySet(),
                 rows.stream().map(Row::spec).toList());
         errorsByIndex.forEach((index, error) -> addError(rows.get(index), error));

@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import io.bulkhead.agreement.DiskStore;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.deployment.inventory.LaterElements;
 import io.bulkhead.deployment.inventory.NumberConflicts;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
@@ -87,7 +88,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
 
     /**
-     * Returns the inventory of another deployment's backup, or null if it has none. Its revision outranks that of {@code init}, so the
+     * Returns the inventory of another deployment's backup with its {@link LaterElements}, or null if it has none. Its revision outranks that of {@code init}, so the
      * group stores it, and the replicas that start empty take it over.
      */
     private @Nullable MessageLite prepareInventory(
@@ -98,14 +99,25 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         if (config.isDomain()) {
             DomainInventory former = DomainInventory.parseFrom(backup.inventory());
-            checkNumbers(NumberConflicts.listConflicts(former, replica.readDomainInventory()));
-            return former.toBuilder()
-                    .setRevision(Math.max(former.getRevision(), 1))
+            DomainInventory initialized = replica.readDomainInventory();
+            checkNumbers(NumberConflicts.listConflicts(former, initialized));
+            DomainInventory merged = skipsNumberCheck ? former : LaterElements.addLaterElements(former, initialized);
+            return merged.toBuilder()
+                    .setRevision(selectRevision(former.getRevision(), merged.equals(former)))
                     .build();
         }
         ParentInventory former = ParentInventory.parseFrom(backup.inventory());
-        checkNumbers(NumberConflicts.listConflicts(former, replica.readParentInventory()));
-        return former.toBuilder().setRevision(Math.max(former.getRevision(), 1)).build();
+        ParentInventory initialized = replica.readParentInventory();
+        checkNumbers(NumberConflicts.listConflicts(former, initialized));
+        ParentInventory merged = skipsNumberCheck ? former : LaterElements.addLaterElements(former, initialized);
+        return merged.toBuilder()
+                .setRevision(selectRevision(former.getRevision(), merged.equals(former)))
+                .build();
+    }
+
+    /** A replica's file replaces the inventory in its store only with a higher revision. */
+    private static long selectRevision(long backupRevision, boolean isUnchanged) {
+        return isUnchanged ? Math.max(backupRevision, 1) : backupRevision + 1;
     }
 
     private void checkNumbers(List<String> conflicts) throws IOException {

@@ -33,7 +33,10 @@ public final class DomainUsage {
         Long2LongOpenHashMap ratesByLeg = new Long2LongOpenHashMap();
         addHops(store, usage, ratesByLeg);
         addIngressLegs(store, ratesByLeg);
-        addRemovals(inventory, next, store, usage, ratesByLeg);
+        BitSet removedSwitches = new BitSet();
+        inventory.getSwitchesList().forEach(entry -> removedSwitches.set(entry.getNumber()));
+        next.getSwitchesList().forEach(entry -> removedSwitches.clear(entry.getNumber()));
+        addRemovals(inventory, next, removedSwitches, store, usage, ratesByLeg);
         for (long legId : ratesByLeg.keySet()) {
             if (store.getTable(DOMAIN_TABLE_LEGS.getNumber()).containsKey(legId)) {
                 StoredLeg leg = StoreTables.readRecord(store, DOMAIN_TABLE_LEGS, legId, StoredLeg.parser());
@@ -62,7 +65,39 @@ public final class DomainUsage {
                 usage.switches().set(link.getSwitchB());
             }
         }
+        BitSet aheadSwitches = findAheadSwitches(store);
+        if (!aheadSwitches.isEmpty()) {
+            aheadSwitches.and(removedSwitches);
+            addAllElements(inventory, aheadSwitches, usage);
+        }
         return usage;
+    }
+
+    /** Returns the switches that may have rules which the store lacks. Their legs may cross any link. */
+    public static BitSet findAheadSwitches(StoreContents store) {
+        DomainTable table = DomainTable.DOMAIN_TABLE_UNREAD_SWITCHES;
+        BitSet switches = new BitSet();
+        for (long number : store.getTable(table.getNumber()).keySet()) {
+            StoredUnreadSwitch stored = StoreTables.readRecord(store, table, number, StoredUnreadSwitch.parser());
+            switches.set((int) number, stored.getIsAhead());
+        }
+        return switches;
+    }
+
+    /** Omits {@code omittedSwitches}, and their links, ports and endpoints. */
+    private static void addAllElements(DomainInventory inventory, BitSet omittedSwitches, InventoryUsage usage) {
+        inventory.getSwitchesList().stream()
+                .filter(entry -> !omittedSwitches.get(entry.getNumber()))
+                .forEach(entry -> usage.switches().set(entry.getNumber()));
+        inventory.getLinksList().stream()
+                .filter(link -> !omittedSwitches.get(link.getSwitchA()) && !omittedSwitches.get(link.getSwitchB()))
+                .forEach(link -> usage.links().set(link.getNumber()));
+        inventory.getPortsList().stream()
+                .filter(port -> !omittedSwitches.get(port.getSwitchNumber()))
+                .forEach(port -> usage.boundaryLinks().set(port.getNumber()));
+        inventory.getEndpointsList().stream()
+                .filter(endpoint -> !omittedSwitches.get(endpoint.getSwitchNumber()))
+                .forEach(endpoint -> usage.endpoints().set(endpoint.getNumber()));
     }
 
     /** A dormant hop belongs to a plan, and carries no flow until an activation gives it a rate. */
@@ -90,12 +125,10 @@ public final class DomainUsage {
     private static void addRemovals(
             DomainInventory inventory,
             DomainInventory next,
+            BitSet removedSwitches,
             StoreContents store,
             InventoryUsage usage,
             Long2LongOpenHashMap ratesByLeg) {
-        BitSet removedSwitches = new BitSet();
-        inventory.getSwitchesList().forEach(entry -> removedSwitches.set(entry.getNumber()));
-        next.getSwitchesList().forEach(entry -> removedSwitches.clear(entry.getNumber()));
         BitSet forwardingSwitches = new BitSet();
         for (StoredRemoval removal :
                 StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_REMOVALS, StoredRemoval.parser())) {

@@ -20,6 +20,7 @@ import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.StateRecovery;
 import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.controller.uplink.Uplink;
+import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.protocol.Accusation;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Commands;
@@ -34,6 +35,7 @@ import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.InvalidClaimException;
+import java.util.List;
 import java.util.function.ObjDoubleConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -328,6 +330,11 @@ public final class Region implements Uplink.Child {
         context.engine().recovery.describeUnread(hello);
         return (hello.getUnreadPortsCount() + hello.getUnreadEndpointsCount())
                 * (hello.getAreUnreadSwitchesFenced() ? 1 : 2);
+    }
+
+    @Override
+    public List<EndpointEntry> listEndpoints() {
+        return context.topology().getInventory().getEndpointsList();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.uplink;
 
+import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Connection;
@@ -7,6 +8,7 @@ import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Welcome;
 import io.bulkhead.routing.BoundaryFilter;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.UnaryOperator;
 
@@ -46,6 +48,7 @@ public final class ParentSession {
     final Connection<ChildMessage> connection;
     final long parentTerm;
     final boolean requestsSurvey;
+    final EndpointFilter endpointFilter;
     final UnaryOperator<Report> reportFilter;
     State state = State.WELCOMED;
     long reportedAtNs;
@@ -60,12 +63,13 @@ public final class ParentSession {
     private long pendingSinceNs;
     private long caughtUpNs;
 
-    ParentSession(Connection<ChildMessage> connection, Welcome welcome) {
+    ParentSession(Connection<ChildMessage> connection, Welcome welcome, List<EndpointEntry> ownEndpoints) {
         this.connection = connection;
         parentTerm = welcome.getParentTerm();
         requestsSurvey = welcome.getRequestsSurvey();
+        endpointFilter = new EndpointFilter(welcome.hasBoundary() ? ownEndpoints : List.of(), welcome.getBoundary());
         reportFilter = welcome.hasBoundary()
-                ? new BoundaryFilter(welcome.getBoundary())::filterReport
+                ? new BoundaryFilter(endpointFilter.boundary)::filterReport
                 : UnaryOperator.identity();
     }
 

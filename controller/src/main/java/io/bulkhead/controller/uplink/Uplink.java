@@ -4,6 +4,7 @@ import com.google.protobuf.UnknownFieldSet;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.uplink.ParentSession.State;
+import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Connection;
@@ -13,6 +14,7 @@ import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.StaleWelcome;
 import io.bulkhead.protocol.UplinkRecord;
 import io.bulkhead.protocol.Welcome;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,9 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         void describeState(Hello.Builder hello, long nowNs);
 
         void describePaths(PathSurvey.Builder survey);
+
+        /** Returns the child's endpoints in the form of its parent's inventory. A {@code port_group} may be any name of the port. */
+        List<EndpointEntry> listEndpoints();
 
         default void onWelcome(Welcome welcome) {}
 
@@ -136,7 +141,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
             previous.connection.close("replaced by a session with parent_term " + parentTerm);
         }
         record.setParentTerm(parentTerm);
-        session = new ParentSession(connection, welcome);
+        session = new ParentSession(connection, welcome, child.listEndpoints());
         child.onWelcome(welcome);
     }
 
@@ -166,7 +171,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
                         assignment.getDeletionKey(), assignment.getRequest().getRevision()));
         commands.getDeletionsList().forEach(deletions::addDeletion);
         child.onCommandsReceived(commands);
-        open.getQueuedCommands().add(commands);
+        open.getQueuedCommands().add(open.endpointFilter.filterCommands(commands));
     }
 
     private void recordLogPosition(Commands commands) {
@@ -209,6 +214,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         child.describeState(hello, nowNs);
         hello.setReport(current.reportFilter.apply(
                 hello.getReportBuilder().setReceivedSequence(0).build()));
+        current.endpointFilter.recordHello(hello);
         current.connection.send(ChildMessage.newBuilder().setHello(hello).build());
         LOGGER.info("Opened a session with parent term {}", current.parentTerm);
     }

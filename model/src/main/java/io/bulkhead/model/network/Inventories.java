@@ -1,7 +1,10 @@
 package io.bulkhead.model.network;
 
+import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.match.Prefixes;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -33,5 +36,15 @@ public record Inventories(ParentInventory parent, List<DomainInventory> domains)
                 .setAuditLogMib(source.getAuditLogMib())
                 .setHostMtu(source.getHostMtu());
         return source.hasPlanBudget() ? copy.setPlanBudget(source.getPlanBudget()) : copy;
+    }
+
+    /** Returns the number, the ID and the addresses that the parent has of {@code endpoint}. */
+    public static EndpointEntry.Builder describeAddresses(AccessPort endpoint) {
+        return EndpointEntry.newBuilder()
+                .setNumber(endpoint.getNumber())
+                .setId(endpoint.getId())
+                .setIp(endpoint.getIp())
+                .addAllPrefixes(
+                        endpoint.getVlanId() == 0 ? endpoint.getPrefixesList() : Prefixes.listPrefixes(endpoint));
     }
 }

@@ -5,7 +5,6 @@ import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.DomainInventory;
-import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SharedSrlg;
@@ -175,28 +174,24 @@ final class InventorySplitter {
 
     private void addEndpoint(Endpoint endpoint, String portGroup, String vlanGroup) {
         Lan lan = endpoint.lan();
-        int number = parent.getEndpointsCount();
-        parent.addEndpoints(EndpointEntry.newBuilder()
-                .setNumber(number)
+        AccessPort access = AccessPort.newBuilder()
+                .setNumber(parent.getEndpointsCount())
                 .setId(endpoint.id())
-                .setDomain(getDomainNumber(endpoint.switchId()))
+                .setSwitchNumber(getSwitchNumber(endpoint.switchId()))
+                .setSwitchPort(endpoint.port())
                 .setIp(endpoint.ip())
-                .addAllPrefixes(lan.vlanId() == 0 ? lan.prefixes() : endpoint.listPrefixes())
+                .setMac(endpoint.mac())
+                .addAllPrefixes(lan.prefixes())
+                .setGatewayIp(lan.gatewayIp())
+                .addAllHosts(lan.hosts())
+                .setNextHopMac(lan.nextHopMac())
+                .setVlanId(lan.vlanId())
+                .build();
+        getDomain(endpoint.switchId()).addEndpoints(access);
+        parent.addEndpoints(Inventories.describeAddresses(access)
+                .setDomain(getDomainNumber(endpoint.switchId()))
                 .setPortGroup(portGroup)
                 .setVlanGroup(vlanGroup));
-        getDomain(endpoint.switchId())
-                .addEndpoints(AccessPort.newBuilder()
-                        .setNumber(number)
-                        .setId(endpoint.id())
-                        .setSwitchNumber(getSwitchNumber(endpoint.switchId()))
-                        .setSwitchPort(endpoint.port())
-                        .setIp(endpoint.ip())
-                        .setMac(endpoint.mac())
-                        .addAllPrefixes(lan.prefixes())
-                        .setGatewayIp(lan.gatewayIp())
-                        .addAllHosts(lan.hosts())
-                        .setNextHopMac(lan.nextHopMac())
-                        .setVlanId(lan.vlanId()));
     }
 
     private static List<Integer> getSrlgNumbers(Link link, Map<String, Integer> numbers) {

@@ -52,6 +52,12 @@ record StoredFlows(BoundaryTopology topology, FlowTable flows) implements FlowOv
         return group == null ? 0 : group.getMembers().size();
     }
 
+    @Override
+    public String getGroup(String id) {
+        Flow flow = findLatest(flows, id);
+        return flow == null || flow.getGroup() == null ? "" : flow.getSpec().getDiversityGroup();
+    }
+
     static @Nullable FlowSpec findSpec(@Nullable Flow flow) {
         if (flow == null || flow.isDeleteRequested()) {
             return null;

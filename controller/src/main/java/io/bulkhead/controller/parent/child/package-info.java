@@ -9,7 +9,7 @@
  *
  * <p>An advertised or confirmed latency below the child's contract counts as the contract's floor, and a leg above its
  * ceiling as a rejection. Neither is held against the child, whose contract may be out of date. A child's inventory may
- * be older or newer than its parent's, so each Welcome lists what the child may report. Failure reports,
+ * be older or newer than its parent's, so each Welcome lists what the child may report, and the endpoints at which it may take new flows. Failure reports,
  * advertisements, statuses and new sessions are each charged by the work that they cause, and deferred beyond a rate. A
  * failure that a quarantined domain reports of another's route is believed only if a probe then fails to arrive.
  */

@@ -11,7 +11,7 @@ public final class DiversityGroups {
 
     /** Moves {@code flow} to the group that its request names, or to none. Returns whether it joined a group. */
     boolean updateMembership(Flow flow) {
-        String name = flow.isDeleteRequested() || flow.getInherited() != null
+        String name = flow.isDeleteRequested() || flow.isInvalid() || flow.getInherited() != null
                 ? ""
                 : flow.getSpec().getDiversityGroup();
         DiversityGroup previous = flow.getGroup();
