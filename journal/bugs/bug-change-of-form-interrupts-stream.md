@@ -15,5 +15,7 @@ They share one ingress entry, so one change of it moves the receiver, and no pac
 **Cost.** Both forms reserve their bandwidth during the change.
 
 **What remains.** The later form cannot use the earlier one's reservation. On a full link it is refused, which removes the earlier one, and is installed after that has drained.
+A model-made tester found that any other refusal, such as one for an absent domain, also removes the earlier form. Keeping it would leave the request `pending` without a bound, since its delete is.
+A second put that changes the form back at once supersedes the forwarding flow, which lost 2 to 40 packets. Both cases were interrupted before the fix too.
 
 **Test.** `StreamReceiversTest.changeBetweenDestinationAndDestinationsLosesAndRepeatsNoPacket`.

@@ -6,8 +6,10 @@
 
 **Fix.** A proven leg delivers nothing once 16 of its end's packets in a row are missing, and until that counter advances. The verdict's record has this, so it survives a failover.
 
+**A regression of it,** found by a model-made tester: the access ports of one switch share a leg, so one dead port showed the flows to the others as `down`. A leg now delivers nothing only if all its ends' counters say so.
+
 **Cost.** One stored field.
 
-**What remains.** A dead leg that shares its end's counter with a working one stays `degraded`: the counter cannot tell whose packets arrive.
+**What remains.** A dead leg that shares its end's counter with a working one stays `degraded`: the counter cannot tell whose packets arrive. So does one that also has an idle or working flow to another port.
 
-**Test.** `LegLossTest.flowIsDownOnlyWhileItsLegDropsAllItsPackets`.
+**Test.** `LegLossTest.flowIsDownOnlyWhileItsLegDropsAllItsPackets` and `outageAtOnePortShowsNoFlowToAnotherPortAsDown`.

@@ -11,9 +11,11 @@ import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Wire;
+import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.softswitch.pipeline.Frame;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -51,6 +53,21 @@ class LegLossTest {
         return Objects.requireNonNull(fixture.cluster.getOperator().findOverview()).getAlarmsList().stream()
                 .map(Alarm::getKind)
                 .toList();
+    }
+
+    /** Both flows have one leg, and nothing shows that the second one's port is affected. */
+    @Test
+    void outageAtOnePortShowsNoFlowToAnotherPortAsDown() {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of(), Map.of("a", 1), "200 a e");
+        FlowSpec flow = fixture.startFlow("a", "a");
+        FlowSpec other =
+                fixture.putFlow(fixture.createFlow("a", "a").setDestination(NetworkBuilder.getEndpointId("a", 2)), 300);
+
+        dropInsideNextSwitch(fixture, "a", 1);
+        fixture.runForMs(60_000);
+
+        assertThat(getCause(fixture, flow)).isEqualTo(Cause.PACKET_LOSS);
+        assertThat(fixture.getRecord(other).getHealth().getLevel()).isNotEqualTo(FlowHealth.Level.DOWN);
     }
 
     @ParameterizedTest

@@ -24,7 +24,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -213,6 +216,22 @@ public final class LegCounters {
             return !sink.addReading(ended.countsBySink.get(entry.getLongKey()), ended.startNs, ended.replyNs)
                     || !reviewVerdict(sink, nowNs);
         });
+        updateOutages();
+    }
+
+    /** A leg serves every access port of its last switch, so it delivers nothing only if all its sinks say so. */
+    private void updateOutages() {
+        LossyLegs verdicts = context.linkVerifier.lossyLegs;
+        if (verdicts.getVerdicts().isEmpty()) {
+            return;
+        }
+        Map<Leg, Set<LegSink.Delivery>> deliveriesByLeg = new LinkedHashMap<>();
+        sinks.values().forEach(sink -> sink.collectDeliveries(deliveriesByLeg));
+        deliveriesByLeg.forEach((leg, deliveries) -> {
+            if (!deliveries.equals(Set.of(LegSink.Delivery.UNKNOWN))) {
+                verdicts.setDeliversNothing(leg, deliveries.equals(Set.of(LegSink.Delivery.NONE)));
+            }
+        });
     }
 
     private void addFlow(IngressId id, long packetCount) {
@@ -269,7 +288,6 @@ public final class LegCounters {
             sink.suspectLegs.stream().filter(sink::hasSenderOn).forEach(verdicts::removeDoubt);
             return false;
         }
-        sink.updateOutages(verdicts);
         return true;
     }
 

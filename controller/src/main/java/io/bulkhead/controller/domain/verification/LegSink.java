@@ -2,6 +2,7 @@ package io.bulkhead.controller.domain.verification;
 
 import io.bulkhead.openflow.RuleId;
 import io.bulkhead.routing.Leg;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,12 @@ final class LegSink {
 
     /** Even a loss of half of all packets hardly takes this many in a row. */
     private static final int MIN_OUTAGE_PACKET_COUNT = 16;
+
+    enum Delivery {
+        SOME,
+        NONE,
+        UNKNOWN
+    }
 
     private record Sender(Leg leg, long packetCount) {}
 
@@ -125,11 +132,13 @@ final class LegSink {
                 });
     }
 
-    /** Tells a total loss from a partial one. Without evidence of either, the verdicts stay as they are. */
-    void updateOutages(LossyLegs verdicts) {
-        if (hasDelivered || undeliveredCount >= MIN_OUTAGE_PACKET_COUNT) {
-            senders.values().forEach(sender -> verdicts.setDeliversNothing(sender.leg, !hasDelivered));
-        }
+    /** Adds what this sink has seen to the set of each of its senders' legs. */
+    void collectDeliveries(Map<Leg, Set<Delivery>> deliveriesByLeg) {
+        Delivery delivery = undeliveredCount >= MIN_OUTAGE_PACKET_COUNT ? Delivery.NONE : Delivery.UNKNOWN;
+        senders.values()
+                .forEach(sender -> deliveriesByLeg
+                        .computeIfAbsent(sender.leg, unused -> EnumSet.noneOf(Delivery.class))
+                        .add(hasDelivered ? Delivery.SOME : delivery));
     }
 
     /** Any sender during a {@link #trend} may have the loss, since a fast route may contain a slow flow. */
