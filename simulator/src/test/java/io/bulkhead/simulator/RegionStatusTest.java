@@ -16,6 +16,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the top group has learned from a region outlasts a new leader or a new session only while it is true. */
 class RegionStatusTest {
@@ -43,6 +44,18 @@ class RegionStatusTest {
             assertThat(getCause(flow)).isEqualTo(FlowHealth.Cause.PACKET_LOSS);
             fixture.runForMs(100);
         }
+    }
+
+    /** The region cannot probe the route, so it settles packets by a timeout, which leaves its bounds loose. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void endOfALossInTheLastRegionShowsWithinAMinute() {
+        FlowSpec flow = startLossyFlow();
+
+        fixture.dropPackets(true, wire -> false);
+        fixture.runForMs(60_000);
+
+        assertThat(getCause(flow)).isEqualTo(FlowHealth.Cause.NONE);
     }
 
     /** The route is idle, so no count of packets could clear it. */
