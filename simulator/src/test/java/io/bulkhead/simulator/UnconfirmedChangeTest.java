@@ -87,8 +87,9 @@ class UnconfirmedChangeTest {
         assertThat(fixture.simulation.checker().findActivePath(flow)).isEqualTo(expectedPath);
     }
 
-    @Test
-    void shutHopKeepsItsCapacityUntilItsSwitchConfirms() {
+    @ParameterizedTest
+    @ValueSource(ints = {5, 100, 700})
+    void shutHopKeepsItsCapacityUntilItsSwitchConfirms(int requestDelayMs) {
         NetworkBuilder builder = new NetworkBuilder();
         Switch source = builder.addDomain("a", 1).get(0);
         List<Switch> transit = builder.addDomain("b", 3);
@@ -111,7 +112,7 @@ class UnconfirmedChangeTest {
         hosts.forEach(host -> host.setIsolated(true));
         hosts.forEach(Host::closeConnections);
         fixture.simulation.fabric().setLinkCut(lastLinkId, true, MILLISECOND_NS);
-        fixture.runForMs(100);
+        fixture.runForMs(requestDelayMs);
         fixture.putFlow(waiting, 2_000);
         assertThat(fixture.deliversPacket(waiting)).isFalse();
 

@@ -454,6 +454,8 @@ public final class HopTable {
         activationKeys.forEach((long planId) ->
                 pipeline.addWrite(StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS, planId, null)));
         activationKeys.clear();
+        // A move into their capacity waits only for the early changes.
+        pipeline.onEarlyChangesConfirmed(() -> removedHops.forEach(this::keepCapacityIfUnconfirmed));
         pipeline.onConfirmed(() -> {
             changedHops.forEach(this::confirmChange);
             removedHops.forEach(this::confirmRemoval);
@@ -467,7 +469,7 @@ public final class HopTable {
         }
     }
 
-    private void confirmRemoval(InstalledHop installed) {
+    private void keepCapacityIfUnconfirmed(InstalledHop installed) {
         int entrySwitch = installed.getLeg().getStartSwitch();
         if (!interior.network.isSwitchSettled(entrySwitch, false)) {
             reports.addUnconfirmedRoute(installed.route.label);
@@ -481,7 +483,11 @@ public final class HopTable {
                         () -> interior.removeStalePath(installed.getLeg(), installed.removedKbps, label));
             }
         }
-        interior.network.runWhenSettled(entrySwitch, false, () -> legs.release(installed.installedLeg));
+    }
+
+    private void confirmRemoval(InstalledHop installed) {
+        interior.network.runWhenSettled(
+                installed.getLeg().getStartSwitch(), false, () -> legs.release(installed.installedLeg));
     }
 
     private boolean isUnconfirmed(InstalledHop installed) {
