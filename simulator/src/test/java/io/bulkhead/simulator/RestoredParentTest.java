@@ -32,6 +32,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -67,8 +69,8 @@ class RestoredParentTest {
 
     private static final String NESTED_REGION = "inner:a=inner c=inner inner=outer e=outer";
 
-    private final Scheduler scheduler = new Scheduler(1, null);
-    private final Fabric fabric = new Fabric(scheduler, TestNetworks.createBranches(WIDE_KBPS, WIDE_KBPS));
+    private Scheduler scheduler = new Scheduler(1, null);
+    private Fabric fabric = new Fabric(scheduler, TestNetworks.createBranches(WIDE_KBPS, WIDE_KBPS));
     private final ScriptedLiar liar = new ScriptedLiar();
     private final List<String> outcomes = new ArrayList<>();
 
@@ -240,6 +242,15 @@ class RestoredParentTest {
 
     @Test
     void restoreOfANestedRegionInterruptsNoRecreatedFlow() {
+        restoreInterruptsNoRecreatedFlowOfARegion(NESTED_REGION, RestoreFault.RESTORED_REGION);
+    }
+
+    /** The order of the three groups' Hellos decides which of them assigns a key first. */
+    @RepeatedTest(20)
+    void restoreOfANestedRegionInterruptsNoRecreatedFlowInAnyOrder(RepetitionInfo repetition) {
+        scheduler = new Scheduler(20 + repetition.getCurrentRepetition(), null);
+        fabric = new Fabric(scheduler, TestNetworks.createBranches(WIDE_KBPS, WIDE_KBPS));
+
         restoreInterruptsNoRecreatedFlowOfARegion(NESTED_REGION, RestoreFault.RESTORED_REGION);
     }
 

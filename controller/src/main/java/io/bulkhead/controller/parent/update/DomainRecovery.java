@@ -84,7 +84,8 @@ final class DomainRecovery {
             }
             // A deleted flow and its successor can have one match.
             assigned.add(candidates.removeAll(matches.get(status.getFlowKey())).stream()
-                    .max(Comparator.comparing((Flow direction) -> hasActivePath(direction, status))
+                    .max(Comparator.comparing(PathAdopter::isAssignedOwner)
+                            .thenComparing(direction -> hasActivePath(direction, status))
                             .thenComparingLong(direction -> direction.key))
                     .map(direction -> assignFlow(direction, status))
                     .orElse(status));

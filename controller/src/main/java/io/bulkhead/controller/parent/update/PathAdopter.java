@@ -194,11 +194,19 @@ final class PathAdopter {
                 // A discard of the entry would revive a deleted flow whose match has passed to another.
                 .filter(direction ->
                         !(context.laterDeletes.isDeleted(direction) && LaterEntries.hasOtherId(surveyed, direction)))
-                .max(Comparator.comparing((Flow direction) -> hasActivePath(direction, surveyed))
+                .max(Comparator.comparing(PathAdopter::isAssignedOwner)
+                        .thenComparing(direction -> hasActivePath(direction, surveyed))
                         .thenComparing(direction ->
                                 direction.getInherited() != null && direction.getInherited().ownsAdoptedEntry)
                         .thenComparingLong(direction -> direction.key))
                 .orElse(null);
+    }
+
+    /** A restored parent gives the entry to its own key for the match, and deletes the key that has the entry's path. */
+    static boolean isAssignedOwner(Flow direction) {
+        return direction.getInherited() != null
+                && direction.getInherited().ownsAdoptedEntry
+                && !direction.isDeleteRequested();
     }
 
     private static boolean mayOwnEntry(Flow direction, SurveyedFlow surveyed, boolean canBeOrphan) {
