@@ -19,4 +19,26 @@ Asking again, or waiting, only moves that window.
 
 So only the window of a removal in flight is a limit. The test is not one, and stays pinned. Damping no first failure might pass it too, but would still shut the path before its replacement.
 
+## The second attempt: a hold-off
+
+The commit "Try a hold-off before a flow's only path is shut" has it, and the next one removes it. A broken route whose flows have no other path stays for 500 ms with its reservation,
+as one with an absent source does, while its flows are repaired make-before-break. The top group then asks the reporters again, and fails the route only if one repeats the failure.
+A search that lacks capacity ends the hold-off early. The source leaves such a route to its parent, unless the notices go on or a plan is activated. Each reporter has an allowance of 64 paths a second.
+
+It passed the pinned test, and nine more flaps of boundary, transit and destination links. It does not cover a failure inside the source's domain or region, or a route that also carries a flow with a standby.
+
+| What failed on the way | Change |
+| --- | --- |
+| The handshake after the repair of a boundary link replayed the notice, 225 ms after the cut. | A repair cancels the replay. |
+| The end of the hold-off restarted the flow's update, which delayed reroutes beside late domains by about 500 ms. | That update goes on. |
+| A region answers before its children repeat a failure, so a lasting cut stayed in its hold-off. | A route gets one in 2 s. |
+| A region kept a detour inside itself, because it passes up only a flow without paths. | Only the top group holds routes. |
+| A link was overloaded. | That was [an older race](bug-removed-hop-frees-capacity-early.md), which is fixed. |
+| A reroute beside a lying region took 1,805 ms, against the 1,800 ms of `RegionRerouteTest`. | Untraced |
+
+**Why it was removed.** That last test failed, and the last form had run only about 20 of the 89 test classes that cut links, and had not completed the random seeds. It changes what every small failure shows:
+`pending` and `unknown` at once, and `down` after 500 ms. Nothing showed that the design cannot work.
+
+**Rejected, by reasoning.** Each domain could keep the entries and lend their capacity, without any protocol. But it cannot know of a repair elsewhere, so it would shut a working path when its time or capacity ends.
+
 **Test.** `RepairedPathTest`, which is expected to fail.

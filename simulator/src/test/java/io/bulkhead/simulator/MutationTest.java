@@ -242,7 +242,7 @@ class MutationTest {
                 .getPaths(0)
                 .getRoute()
                 .getLabel();
-        scripts.getScript("a").sendReport(Report.newBuilder().addFailedRoutes(label));
+        scripts.getScript("b").sendReport(Report.newBuilder().addFailedRoutes(label));
 
         assertThatThrownBy(() -> scheduler.runFor(Scheduler.SECOND_NS))
                 .hasMessageContainingAll("FAIL_STATIC", "no current failure");

@@ -95,7 +95,6 @@ public final class DomainController implements Controller {
         parent.restore(store);
         parentHandler = MultipartHandler.wrapUplink(parent.getUplink(), environment);
         failures = new PathFailures(context, resources, flows);
-        plans.setActivationListener(() -> failures.removePathsOnHeldRoutes(environment.getTimeNs()));
         context.switchResources.setFlowSource(flows::getFlowsAt);
         adopter = new RuleAdopter(context, fences, hops, flows, updater, activator);
         legCounters = new LegCounters(context, hops, flows);
@@ -127,7 +126,6 @@ public final class DomainController implements Controller {
     public boolean step() {
         long nowNs = context.environment.getTimeNs();
 
-        context.routes.setHasSession(parent.isSessionOpen());
         if (adopter.replaceLoggedState(nowNs)) {
             parent.getUplink().markStateLost("the domain has replaced its logged state of a switch");
         }
@@ -164,7 +162,7 @@ public final class DomainController implements Controller {
         parent.sendReport(nowNs, hasCommands);
         if (nowNs - notifiedAtNs >= NOTIFICATION_INTERVAL_NS) {
             notifiedAtNs = nowNs;
-            context.routes.repeatNotifications(nowNs);
+            context.routes.repeatNotifications(parent.isSessionOpen(), nowNs);
         }
         if (plans.isActivationExpected(nowNs) && !context.pipeline.isExpedited()) {
             return plans.activator.encodeEntries() || hasCommands || context.routes.hasNewFailure();

@@ -16,9 +16,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Takes failed paths from their flows. A switchover to the standby goes to the switch ahead of the log, so a new leader
@@ -144,29 +142,12 @@ public final class PathFailures {
         Leg leg = path.getLeg();
         // The first leg belongs to this flow alone, but the exit port is the route's first link.
         if (leg.hasExitPort() && !path.isRouteFailed() && interior.network.isPortDown(leg.getExitPort())) {
-            if (hasIntactLinks(leg) && routes.tryHoldOffFailure(Objects.requireNonNull(path.route), nowNs)) {
-                return;
-            }
             routes.failRoute(path.getRouteLabel(), "their exit port is down", nowNs);
         }
         if (!path.isQueuedAsFailed && !path.flow.request.getDelegated()) {
             displacedTraffic.addBandwidth(path.flow.getSpec().getPriority(), path.bandwidthKbps, nowNs);
         }
         queuePath(path);
-    }
-
-    private boolean hasIntactLinks(Leg leg) {
-        return Arrays.stream(leg.getLinks()).noneMatch(link -> interior.network.isLinkDown(link >> 1));
-    }
-
-    /** A plan replaces only the paths that are gone, and counts on their capacity. */
-    public void removePathsOnHeldRoutes(long nowNs) {
-        if (routes.failHeldRoutes(nowNs)) {
-            routes.takeNewFailures().forEach(this::findPathsOnRoute);
-            while (hasQueuedPaths()) {
-                removeQueuedPaths(true);
-            }
-        }
     }
 
     public void findPathsOnRoute(Route failed) {

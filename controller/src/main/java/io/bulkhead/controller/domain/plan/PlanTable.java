@@ -64,7 +64,6 @@ public final class PlanTable {
     /** The plans with new entries, which may have displaced others. */
     private final Set<PlanPart> grownPlans = new LinkedHashSet<>();
 
-    private Runnable activationListener = () -> {};
     private long expectedUntilNs;
     private long nextTimeoutStartNs;
     private long reviewedNs;
@@ -86,11 +85,6 @@ public final class PlanTable {
         nextTimeoutStartNs = reviewedNs;
         expectedUntilNs = reviewedNs;
         context.legs.setInstallListener(leg -> plans.values().forEach(plan -> plan.reportIfBroken(leg)));
-    }
-
-    /** {@code listener} runs before a plan's entries are admitted. */
-    public void setActivationListener(Runnable listener) {
-        activationListener = listener;
     }
 
     /** Replaces the hold under the request's key, in the overlay of its plan. */
@@ -159,7 +153,6 @@ public final class PlanTable {
         PlanPart plan = plans.get(command.getPlan());
         if (plan != null && command.hasActivate()) {
             expectActivation(plan, nowNs);
-            activationListener.run();
             activator.activatePlan(plan, command.getActivate(), ready -> {
                 plan.getReport().setReady(ready);
                 hasUrgentReport = true;

@@ -10,7 +10,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntIterator;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
@@ -79,8 +78,6 @@ public final class RouteTable {
 
     private List<Route> newFailures = new ArrayList<>();
     private final RouteCauseLog failureLog = new RouteCauseLog("Failed");
-    private final NoticeHoldOff holdOff = new NoticeHoldOff();
-    private boolean hasSession;
     private long failureCount;
 
     RouteTable(Neighbours neighbours, ReportBuffer reports) {
@@ -145,24 +142,21 @@ public final class RouteTable {
 
     /** Stops reporting the routes whose hops have their signal again. Their sources may never have heard of the failure. */
     public void repairRoutes(IntSet brokenLabels) {
-        IntSet repairedLabels = new IntOpenHashSet();
         for (Route route : List.copyOf(failedRoutes)) {
             if (route.isRepairable && !brokenLabels.contains(route.label)) {
                 failedRoutes.remove(route);
                 route.isRepairable = false;
                 route.isFailed = false;
                 recentFailures.remove(route.label);
-                repairedLabels.add(route.label);
             }
         }
-        neighbours.cancelReplays(repairedLabels);
     }
 
     /**
-     * Tells the upstream neighbours of the failed routes again. One that had no leader has missed the news. With a
-     * session, the parent first gets {@link #PARENT_REMOVAL_TIMEOUT_NS} to tell the source and to remove the route.
+     * Tells the upstream neighbours of the failed routes again. One that had no leader has missed the news. If {@code
+     * hasSession}, the parent first gets {@link #PARENT_REMOVAL_TIMEOUT_NS} to tell the source and to remove the route.
      */
-    public void repeatNotifications(long nowNs) {
+    public void repeatNotifications(boolean hasSession, long nowNs) {
         for (Route route : failedRoutes) {
             if (!hasSession || nowNs - route.failedAtNs > PARENT_REMOVAL_TIMEOUT_NS) {
                 notifyUpstream(route);
@@ -212,32 +206,12 @@ public final class RouteTable {
         if (route == null || !route.exitPorts.contains(port)) {
             neighbourClaims.computeIfAbsent(port, unused -> new RecentLabels()).add(label, nowNs);
         } else if (!route.isFailed && !route.isTransit()) {
-            if (!tryHoldOffFailure(route, nowNs)) {
-                failRoute(label, "the next domain reported their failure", nowNs);
-            }
+            failRoute(label, "the next domain reported their failure", nowNs);
         } else if (nowNs > route.relayedAtNs + MIN_RELAY_INTERVAL_NS) {
             // Only the domain that sees the failure knows how long it lasts, so a transit domain keeps no record of it.
             route.relayedAtNs = nowNs;
             notifyUpstream(route);
         }
-    }
-
-    /** Returns whether the parent is left to decide about a broken route that starts here. */
-    public boolean tryHoldOffFailure(Route route, long nowNs) {
-        return hasSession && holdOff.tryHoldRoute(route, nowNs);
-    }
-
-    /** Returns whether there were any. */
-    public boolean failHeldRoutes(long nowNs) {
-        List<Route> held = holdOff.takeRoutes(nowNs).stream()
-                .filter(route -> route.referenceCount > 0 && !route.isFailed)
-                .toList();
-        held.forEach(route -> failRoute(route.label, "a plan needs the capacity of a broken route", nowNs));
-        return !held.isEmpty();
-    }
-
-    public void setHasSession(boolean hasSession) {
-        this.hasSession = hasSession;
     }
 
     /** Returns whether a route in use has failed since {@link #takeNewFailures}. */

@@ -6,7 +6,6 @@ import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -131,11 +130,6 @@ final class NeighbourChannel {
 
     void addFailedRoute(int routeLabel) {
         unsentRoutes.add(routeLabel);
-    }
-
-    /** Keeps the handshake that follows a repair from replaying the notices of routes that work again. */
-    void cancelReplays(IntSet routeLabels) {
-        recentNotices.forEach(notice -> notice.routeLabels().removeAll(routeLabels));
     }
 
     void sendDueFrames(long nowNs) {

@@ -9,7 +9,6 @@ import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Report;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntSet;
 
 /** The channels to the neighbouring domains, one for each boundary port. */
 public final class Neighbours {
@@ -54,12 +53,6 @@ public final class Neighbours {
         NeighbourChannel channel = channels.get(entryPort);
         if (channel != null) {
             channel.addFailedRoute(routeLabel);
-        }
-    }
-
-    public void cancelReplays(IntSet routeLabels) {
-        for (NeighbourChannel channel : allChannels) {
-            channel.cancelReplays(routeLabels);
         }
     }
 

@@ -281,22 +281,6 @@ public final class FailureHandler {
      * learns of its failure from the children.
      */
     public void failRoute(Route route, String cause, long nowNs) {
-        failRoute(route, cause, false, nowNs);
-    }
-
-    /** Starts the repair of the flows on a broken route, which keeps its hops. */
-    void holdRoute(Route route, Impairment impairment, long nowNs) {
-        route.paths.forEach(path -> onPathLost(path.flow, nowNs));
-        impairRoute(route, impairment);
-        invalidatePaths(route);
-    }
-
-    /** Follows {@link #holdRoute}. The updates that replace its paths go on. */
-    void failHeldRoute(Route route, String cause, long nowNs) {
-        failRoute(route, cause, true, nowNs);
-    }
-
-    private void failRoute(Route route, String cause, boolean keepsRepairs, long nowNs) {
         if (!route.isInUse() || route.isUnnamed()) {
             return;
         }
@@ -304,13 +288,7 @@ public final class FailureHandler {
         failureLog.addRoute(route.label, cause);
         notices.notifySource(route);
         for (Path path : route.paths) {
-            if (keepsRepairs
-                    && path.getState() == PathState.LIVE
-                    && path.getValidity() == Validity.NONCOMPLIANT
-                    && FlowTask.of(path.flow).update != null) {
-                context.log.publishFlow(path.flow);
-                context.schedule.scheduleFlow(path.flow);
-            } else if (path.getState() == PathState.LIVE || path.getState() == PathState.OFFERED) {
+            if (path.getState() == PathState.LIVE || path.getState() == PathState.OFFERED) {
                 onPathLost(path.flow, nowNs);
             } else if (path.getState() == PathState.PREPARING) {
                 context.schedule.invalidateFlow(path.flow);

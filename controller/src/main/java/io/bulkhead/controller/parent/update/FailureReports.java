@@ -54,7 +54,6 @@ public final class FailureReports {
     private final Map<Child, IntLinkedOpenHashSet> deferredLinks = new LinkedHashMap<>();
 
     private final DeferredFailures deferredFailures;
-    private final FailureHoldOff holdOff = new FailureHoldOff();
 
     /** Their capacity is needed, so they fail unless their reporters soon say that they work again. */
     private final DelayQueue<Route> revokedRoutes;
@@ -78,7 +77,6 @@ public final class FailureReports {
                     querySequences.row(route).clear();
                 }
                 repairableRoutes.remove(route);
-                holdOff.removeRoute(route);
             }
         });
     }
@@ -110,7 +108,7 @@ public final class FailureReports {
             int scannedLink = directedLink;
             Prefetcher.forEachRoute(linkRoutes, route -> {
                 int index = route.findLinkIndex(scannedLink);
-                applyReport(child, route, index, index + 1, isCurrent, true, cause, nowNs);
+                applyReport(child, route, index, index + 1, isCurrent, cause, nowNs);
             });
         }
         return true;
@@ -138,26 +136,17 @@ public final class FailureReports {
         // A source may only be passing on what a domain downstream said.
         int index = route.findDomainIndex(child.number);
         int toIndex = index == 0 ? route.links.length : Math.min(index + 1, route.links.length);
-        applyReport(child, route, index, toIndex, isCurrent, index > 0, cause, nowNs);
+        applyReport(child, route, index, toIndex, isCurrent, cause, nowNs);
         Session session = child.getSession();
         if (index == 0 && route.isInUse() && session != null) {
             // The reporting leader has given the route up for good, and will not name it again. It reports ahead of its
             // log, though, so its successor may still use the route.
-            session.runWhenApplied(
-                    () -> applyReport(child, route, index, toIndex, true, false, cause, parent.getTimeNs()));
+            session.runWhenApplied(() -> applyReport(child, route, index, toIndex, true, cause, parent.getTimeNs()));
         }
     }
 
-    /** @param mayRecover false if the source has given the route up */
     private void applyReport(
-            Child child,
-            Route route,
-            int fromIndex,
-            int toIndex,
-            boolean isCertain,
-            boolean mayRecover,
-            String cause,
-            long nowNs) {
+            Child child, Route route, int fromIndex, int toIndex, boolean isCertain, String cause, long nowNs) {
         if (!route.isInUse() || route.isUnnamed()) {
             return;
         }
@@ -169,23 +158,6 @@ public final class FailureReports {
             failures.impairRoute(route, LATE_REPORT);
             failures.invalidatePaths(route);
             deferralListener.accept(route);
-            return;
-        }
-        boolean isCharged = holdOff.hasRoute(route, nowNs);
-        // A region passes a flow up only once it has no path, and its parent decides about inherited routes.
-        boolean isTopGroup = !parent.topology().getInventory().hasOutsideDomain();
-        if (isTopGroup
-                && mayRecover
-                && !deferredFailures.hasShortage(nowNs)
-                && holdOff.tryHoldRoute(child, route, nowNs)) {
-            if (!isCharged) {
-                failures.chargeDomains(route, fromIndex, toIndex, nowNs);
-                failures.holdRoute(route, LATE_REPORT, nowNs);
-            }
-            return;
-        }
-        if (isCharged) {
-            failures.failHeldRoute(route, cause, nowNs);
             return;
         }
         if (route.getSourceDomain() == parent.topology().getOutsideDomain()) {
@@ -211,13 +183,10 @@ public final class FailureReports {
     private void onCapacityShortage() {
         long nowNs = parent.getTimeNs();
         deferredFailures.recordShortage(nowNs);
-        deferredFailures.endDeferrals(true, (reporter, route) -> revokeRoute(reporter, route, nowNs));
-        holdOff.revokeHolds((reporter, route) -> revokeRoute(reporter, route, nowNs));
-    }
-
-    private void revokeRoute(Child reporter, Route route, long nowNs) {
-        queryChild(reporter, route, nowNs);
-        revokedRoutes.add(route, nowNs);
+        deferredFailures.endDeferrals(true, (reporter, route) -> {
+            queryChild(reporter, route, nowNs);
+            revokedRoutes.add(route, nowNs);
+        });
     }
 
     private void recheckDeferredRoutes(boolean rechecksAll, long nowNs) {
@@ -279,20 +248,16 @@ public final class FailureReports {
         if (querySequences.row(route).remove(child, sequence)
                 && !querySequences.containsRow(route)
                 && !deferredFailures.isDeferred(route)
-                && !holdOff.isHeld(route)) {
-            holdOff.markRepaired(route, parent.getTimeNs());
-            if (LATE_REPORT.equals(route.getImpairment())) {
-                failures.clearImpairment(route);
-            }
+                && LATE_REPORT.equals(route.getImpairment())) {
+            failures.clearImpairment(route);
         }
     }
 
     void impairUnansweredRoutes(long nowNs) {
         recheckDeferredRoutes(false, nowNs);
-        holdOff.expireDueHolds(nowNs, (reporter, route) -> queryChild(reporter, route, nowNs));
         revokedRoutes.drainDue(nowNs, route -> {
             if (querySequences.containsRow(route)) {
-                failures.failHeldRoute(route, "a search needs the capacity of a broken route", nowNs);
+                failures.failRoute(route, "a search needs the capacity of a broken route", nowNs);
             }
         });
         unansweredRoutes.drainDue(nowNs, route -> {

@@ -11,9 +11,6 @@
  * flow shows as refused, and the update goes on until another flow may lack what it holds. A domain that its region names as
  * late is treated in the same way.
  *
- * <p>A broken route whose flows have no other path keeps its hops for 500 ms, or until a search lacks capacity, and fails only if its
- * reporters then repeat the failure. Its flows are repaired meanwhile.
- *
  * <p>A failed route whose source domain has no controllers keeps its hops, and forwards again after a repair. It fails
  * only once a search lacks capacity while it is still broken. One log entry commits both directions of a bidirectional
  * flow, and a path that fails in one direction is taken from the other too.
