@@ -1,19 +1,15 @@
-# An import that met another client's change was applied in part
+# An import that meets another client's change is applied in part
 
-**Found by** a model-made review of the manual's limits.
+**Open.** Found by a model-made review of the manual's limits.
 
-**Symptom.** Another client took a row's match, or the last room under a flow limit, between the validation and the upload. The import failed, and its other rows stayed.
+**Symptom.** Another client takes a row's match, or the last room under a flow limit, between the validation and the upload. The import fails and names that row, and its other rows stay.
 
-**Cause.** A batch applies each change by itself, and the command only reported the rejections.
+**Cause.** A batch applies each change by itself.
 
-**Fix.** `ImportRollback` reverts the accepted rows in reverse order: it deletes a new flow, and puts a replaced one again. Each inverse names the revision that the import got, so a later change of another client stays.
-Each row now has a precondition, except a complete one in the last of five rounds, so the request that is put again is the one that the row replaced.
+**Attempt, undone** (8b49b75f). The command reverted its accepted rows, each on condition of the revision that it had got, and not while there might be orphans.
+A model-made tester then lost an acknowledged flow on real processes, twice in two runs: another client had put the same request as one of the rows. An equal put keeps the revision, so the precondition held, and the import deleted that flow.
+No client can see such a put, and a lost request is worse than a partial import.
 
-**Rejected.** An atomic batch is a new feature of the API, and a file can span many batches.
+**What a fix needs.** A batch that the parent applies whole or not at all, which is a new feature of the API. It would not cover a file above 5,000 rows.
 
-**Cost.** One read of the orphans for each import. The reverted rows are in effect for a moment, and get new revisions, so a pinned flow is placed again.
-
-**What remains.** A put can take an orphan over, and its inverse would end traffic that ran before the import. So nothing is reverted while the parent has orphans or unread switches.
-A withheld flow keeps its imported request, since a put of the earlier one would reopen withdrawn access. The summary counts the rows that stay.
-
-**Test.** `ScriptedGatewayTest.importThatMeetsAConflictRevertsItsOtherRowsUnlessTheyMayBeOrphans`.
+**Test.** `ScriptedGatewayTest.importThatMeetsAConflictDeletesNoFlow` guards against that attempt.

@@ -21,7 +21,7 @@ The import had five related defects:
 - Any encoding without NUL bytes passed for UTF-8.
 
 **Remaining limit.** An import is not a transaction. Another client can take a match between its validation and its upload,
-and that row is then reported as invalid. The other rows are [reverted](bug-import-meets-concurrent-change.md) since.
+and that row is then reported as invalid. Reverting the other rows [failed](bug-import-meets-concurrent-change.md).
 
 **Cost.** A Latin-1 file with a non-ASCII byte in an ignored column is now rejected, as the manual always said.
 

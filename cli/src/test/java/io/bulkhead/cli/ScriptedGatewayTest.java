@@ -84,7 +84,6 @@ final class ScriptedGatewayTest {
                         .formatted(server.getAddress().getPort()));
         setResponses("/v1/limits", "{'flow_count': 1, 'max_flow_count': 100}");
         setResponses("/v1/endpoints", "{}");
-        setResponses("/v1/orphans", "{'orphans': [], 'unread_domains': []}");
         setResponses("/v1/flows:batch", ACCEPTED);
     }
 
@@ -227,31 +226,22 @@ final class ScriptedGatewayTest {
         assertThat(listBatches()).last().asString().contains("\"priority\":5", "\"if_revision\":3");
     }
 
-    /** Another client takes the match of f3 after the validation. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void importThatMeetsAConflictRevertsItsOtherRowsUnlessTheyMayBeOrphans(boolean hasUnreadDomain) throws IOException {
-        String accepted = "{'results': [{'id': 'f1', 'revision': 7}, {'id': 'f2', 'revision': 8}, %s]}";
-        setResponses("/v1/flows", createPage(createFlow("f1", "installed", 5)));
-        setResponses("/v1/orphans", "{'orphans': [], 'unread_domains': [%s]}".formatted(hasUnreadDomain ? "'a'" : ""));
+    /** Another client takes the match of f2 after the validation. It may also have put f1, which would keep its revision. */
+    @Test
+    void importThatMeetsAConflictDeletesNoFlow() throws IOException {
+        String results = "{'results': [{'id': 'f1', 'revision': 7}, %s]}";
+        setResponses("/v1/flows", createPage());
         setResponses(
                 "/v1/flows:batch",
-                accepted.formatted("{'id': 'f3'}"),
-                accepted.formatted("{'id': 'f3', 'problem': {'status': 409, 'detail': 'has the match of other'}}"));
-        Path sheet = Files.writeString(writeSheet(), "f2,a,b,udp,2,2,1\nf3,a,b,udp,3,2,1\n", StandardOpenOption.APPEND);
+                results.formatted("{'id': 'f2'}"),
+                results.formatted("{'id': 'f2', 'problem': {'status': 409, 'detail': 'has the match of other'}}"));
+        Path sheet = Files.writeString(writeSheet(), "f2,a,b,udp,2,2,1\n", StandardOpenOption.APPEND);
 
         Result result = runCommand("flow import --wait 1ms " + sheet);
 
         assertThat(result.exitCode()).as(result.output()).isOne();
-        assertThat(result.output()).contains("has the match of other", hasUnreadDomain ? "2 imported." : "0 imported.");
-        assertThat(listBatches()).hasSize(hasUnreadDomain ? 2 : 3);
-        if (!hasUnreadDomain) {
-            assertThat(listBatches())
-                    .last()
-                    .asString()
-                    .containsSubsequence(
-                            "delete", "f2", "\"if_revision\":8", "put", "\"bandwidth_kbps\":1,", "\"if_revision\":7");
-        }
+        assertThat(result.output()).contains("has the match of other", "1 imported.");
+        assertThat(listBatches()).hasSize(2).noneMatch(batch -> batch.contains("delete"));
     }
 
     @Test

@@ -62,7 +62,7 @@ final class FlowImportCommand extends ApiCommand {
     /** How the valid rows compare with the stored flows. */
     private record Difference(int newCount, int unchangedCount, List<String> replacedIds) {}
 
-    private record StoredFlow(FlowSpec spec, long revision, boolean isRefused, boolean isWithheld, boolean isInert) {}
+    private record StoredFlow(FlowSpec spec, long revision, boolean isRefused, boolean isInert) {}
 
     /** {@code deleted} counts the flows that another client has deleted since. */
     private record States(long installed, long refused, long pending, long deleted) {}
@@ -87,7 +87,6 @@ final class FlowImportCommand extends ApiCommand {
 
     private final List<RowError> errors = new ArrayList<>();
     private final Map<String, StoredFlow> storedFlows = new HashMap<>();
-    private final ImportRollback rollback = new ImportRollback();
 
     @Override
     protected int execute(BulkheadClient client) throws IOException, InterruptedException {
@@ -138,19 +137,9 @@ final class FlowImportCommand extends ApiCommand {
             if (!flow.deleteRequested()) {
                 storedFlows.put(
                         flow.id(),
-                        new StoredFlow(
-                                flow.spec(),
-                                flow.revision(),
-                                flow.state() == FlowState.REFUSED,
-                                isWithheld(flow),
-                                isInert(flow)));
+                        new StoredFlow(flow.spec(), flow.revision(), flow.state() == FlowState.REFUSED, isInert(flow)));
             }
         });
-    }
-
-    private static boolean isWithheld(Flow flow) {
-        return flow.reason() == RefusalReason.WITHHELD
-                || flow.receivers().stream().anyMatch(receiver -> receiver.reason() == RefusalReason.WITHHELD);
     }
 
     /** Such a request is only stored, and has neither a match nor a diversity group. */
@@ -186,27 +175,19 @@ final class FlowImportCommand extends ApiCommand {
         errors.add(new RowError(row.lineNumber(), error + row.explainKeptFields(error, findStoredSpec(row))));
     }
 
-    /** Returns the imported rows. A row whose flow another client has changed meanwhile is merged and sent again. If a row is rejected even so, the others are reverted. */
+    /** Returns the imported rows. A row whose flow another client has changed meanwhile is merged and sent again. */
     private List<Row> importRows(BulkheadClient client, List<Row> rows) throws IOException {
         List<Row> importedRows = new ArrayList<>();
-        boolean isReversible = !skipInvalid && rows.size() > 1 && !ImportRollback.mayHaveOrphans(client);
         try {
-            Map<Row, Problem> rejections = uploadRows(client, rows, importedRows, false);
+            Map<Row, Problem> rejections = uploadRows(client, rows, importedRows);
             for (int round = 1;
                     round < MAX_UPLOAD_ROUND_COUNT
                             && rejections.values().stream().anyMatch(problem -> problem.status() == 412);
                     round++) {
                 loadStoredFlows(client);
-                rejections = uploadRows(
-                        client, List.copyOf(rejections.keySet()), importedRows, round == MAX_UPLOAD_ROUND_COUNT - 1);
+                rejections = uploadRows(client, List.copyOf(rejections.keySet()), importedRows);
             }
             rejections.forEach((row, problem) -> addError(row, problem.detail()));
-            if (isReversible && !rejections.isEmpty() && !importedRows.isEmpty()) {
-                printMessage("The flows have changed since the validation; reverting " + importedRows.size()
-                        + " imported rows");
-                Set<String> remainingIds = rollback.revertPuts(client);
-                importedRows.removeIf(row -> !remainingIds.contains(row.spec().getId()));
-            }
         } catch (IOException e) {
             throw new IOException(
                     importedRows.size() + " of " + rows.size() + " rows are imported, and one more batch may be;"
@@ -220,19 +201,17 @@ final class FlowImportCommand extends ApiCommand {
      * Adds the accepted rows to {@code importedRows}, and returns the others. Batches are sent in file order, which
      * decides the flows that get scarce capacity.
      */
-    private Map<Row, Problem> uploadRows(
-            BulkheadClient client, List<Row> rows, List<Row> importedRows, boolean isLastRound) throws IOException {
+    private Map<Row, Problem> uploadRows(BulkheadClient client, List<Row> rows, List<Row> importedRows)
+            throws IOException {
         Map<Row, Problem> rejections = new LinkedHashMap<>();
         int sentCount = 0;
         for (List<Row> batch : Lists.partition(rows, BulkheadClient.MAX_BATCH_SIZE)) {
-            List<ChangeResult> results = client.submitBatch(
-                    batch.stream().map(row -> createPut(row, isLastRound)).toList(), false);
+            List<ChangeResult> results =
+                    client.submitBatch(batch.stream().map(this::createPut).toList(), false);
             for (int index = 0; index < batch.size(); index++) {
                 Problem problem = results.get(index).problem();
                 if (problem == null) {
                     importedRows.add(batch.get(index));
-                    addInverse(
-                            batch.get(index).spec().getId(), results.get(index).revision());
                 } else {
                     rejections.put(batch.get(index), problem);
                 }
@@ -245,25 +224,11 @@ final class FlowImportCommand extends ApiCommand {
         return rejections;
     }
 
-    private void addInverse(String id, long revision) {
-        StoredFlow stored = storedFlows.get(id);
-        if (stored == null) {
-            rollback.addPut(id, null, revision);
-        } else if (stored.isWithheld()) {
-            // A put of the earlier request would reopen access that had been withdrawn.
-            rollback.addIrreversiblePut(id);
-        } else if (stored.revision() != revision) {
-            rollback.addPut(id, stored.spec(), revision);
-        }
-    }
-
-    /** The precondition protects a rule that another operator sets during the import, and the request to which a rollback returns. */
-    private Change createPut(Row row, boolean isLastRound) {
+    /** The precondition protects a rule that another operator sets during the import. */
+    private Change createPut(Row row) {
         StoredFlow stored = storedFlows.get(row.spec().getId());
         Change put = Change.createPut(row.mergeSpec(findStoredSpec(row)));
-        return row.omitsFields() || !isLastRound
-                ? put.withExpectedRevision(stored == null ? 0 : stored.revision())
-                : put;
+        return row.omitsFields() ? put.withExpectedRevision(stored == null ? 0 : stored.revision()) : put;
     }
 
     /** Counts, by field, the flows that keep a stored rule because their row omits it. */
