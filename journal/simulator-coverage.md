@@ -138,7 +138,7 @@ The goal was 5,000 in each mode. One core of a busy machine ran about one seed a
 
 The profile `maintenance` adds what the others lack: restores by an operator, also of the top group, changed inventories, rejected puts, and children that are late but in order. It is a profile of its own, so that pinned seeds keep their scenarios.
 Its restore of the top group loses paths, and no request; `RollbackSweepTest` has those. In seed 612000454 a flow's source was restored too, so its path had no known revision, and was committed again over the same links.
-The scenario now permits moves without a loss after such a restore.
+The scenario now permits moves without a loss after such a restore, for the flows that start in a restored child.
 
 ## Seeds run with 0.3.0
 

@@ -62,8 +62,8 @@ final class RandomMaintenance {
             if (group.getId().equals(Network.PARENT_GROUP) || scheduler.drawChance(0.3)) {
                 group.restoreBackup(scheduler.drawDuration(10 * MILLISECOND_NS, 2_500 * MILLISECOND_NS));
                 if (!group.getId().equals(Network.PARENT_GROUP)) {
-                    // No group then knows which request a later path is for, so it is replaced, without a loss.
-                    simulation.checker().permitMoves();
+                    // No group then knows which request a later path from this child is for, so it is replaced.
+                    simulation.checker().permitMoves(cluster.listDomainIds(group.getId()));
                 }
             }
         }

@@ -254,6 +254,14 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         monitors.values().forEach(monitor -> monitor.isBystander = false);
     }
 
+    /** As {@link #permitMoves()}, but only for the flows whose source is in one of {@code sourceDomainIds}. */
+    public void permitMoves(List<String> sourceDomainIds) {
+        for (FlowMonitor monitor : monitors.values()) {
+            monitor.isBystander &= !monitor.history.hasSpec(spec -> sourceDomainIds.contains(
+                    fabric.getEndpointSwitch(spec.getSource()).getDomain()));
+        }
+    }
+
     /** Lets one flow show {@code revision} again, which a backup of the top group has. */
     public void permitRollback(String flowId, long revision) {
         Objects.requireNonNull(histories.get(flowId)).permitRollback(revision);
