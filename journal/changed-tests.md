@@ -53,3 +53,31 @@ A model-made review, by a model that wrote none of these changes. The verdicts c
 | `FrozenRouteTest.failoverReservesNothingTwiceForASourceWithoutRequests`: no longer expected to fail | It marked a bug that is fixed. | Stricter. The remaining case has its own test. |
 | `SwitchSetupIT.readRecipe`, `OvsQueuesIT.captureOrder` | No: the manual now has separate blocks of commands. | Yes: the same assertions, and one more for dropped frames. |
 | `AbsentSourceTest`, `CompletenessTest`, `NegotiationWindowTest`, `RepairInServiceTest`, `RestoredTokensIT`, `SwitchWritesTest`, `DomainFixture`, `ReplayFixture` | No: code moved into shared methods. | Yes: no assertion, seed or limit has changed. |
+
+## Changes after 0fdca3c7
+
+A model-made review, by a model that wrote none of these changes. The verdicts come from reading the diff of all tests and checkers.
+
+| Test and change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `RandomMaintenance.restoreAfter` permits moves if a child is restored with the top group | For that child's flows, yes: no group knows the revision of their later paths. | **No:** it exempted every flow. It now exempts only those that start in a restored child, which must still lose no packet. The failed seed and 51 others pass. |
+| `EndpointChangeTest.deadSwitchIsRemovedWithItsPendingDeletes`: only the removed elements must be unused | With a restored domain, yes: it now counts all others as used. | **No:** the six other cases lost their exact comparison too. |
+| `PreemptionTest`: two tests replace the pin `standbyOfANewFlowDisplacesNothing` | Yes: it contradicted the manual's first rule, the simulator's checker and the lab's judge. | Yes for a flow that forwards, in two cases. The manual changed, and the product did not. |
+| `ScriptedGatewayTest`: an import that meets a conflict deletes no flow | Yes: the revert that it required lost an acknowledged flow. | It guards against that loss. The partial import is **open again**. |
+| `EventStreamTest.restartsInterruptedCopyOnAnotherGateway`: a proxy interrupts the copy | Yes: the listener no longer gets a partial copy. | Yes: every flow once and in order, with no reset. The blocked listener has its own test. |
+| `UpgradeIT` resumes the admin token after every release's backup; `TokenTableTest` lists a gateway | Yes: they required the tokens of `config.json` to work after a restore that no gateway vouches for. | Yes, and a new test covers the empty list. |
+| `OvsQueuesIT.taggedFramesNeverEnterLink`: two priority tags; `ControlChannelTest`: `OFPP_ANY` | They required the former drop of a priority tag, and the rejection of `OFPP_TABLE`. | Yes: new tests require that the tag is removed and selects no queue, and that a loop ends. |
+| `Receiver`, `TableTracer`, `PacketTrace` and `OvsDifferentialIT` map a queue's source address to the gateway's | Yes: they did not model the port's egress filter. | Yes for every other byte and address. `AccessPortTest` checks the mark, and frames from Open vSwitch are compared unmapped. |
+| `OvsDifferentialIT.fullTableIsReportedUntilItIsEnlarged` permits rejected `DeliveryQueueId` entries | They are new, and optional. | Yes for all earlier entries, and none may stay rejected. |
+| `StoredRequestTest`: the children's `Welcome` has the final inventory | Its tiers differ about an endpoint, which now blocks new flows. | Yes: the same assertions. |
+| `InventoryUpdateTest`: one more change | The contract now changes too. | Yes: an exact list. |
+| `CombinedLieTest`, `UnconfirmedChangeTest`, `RandomScenario`, and the pins removed in `ForeignStoreTest`, `FrozenRouteTest` and `LateDomainTest` | No | Stricter: a lower limit, more cases, and a check of latencies. |
+| `BufferCheckTest`, `ChainFixture`, `Cluster`, `LegLossTest`, `RegionAvoidanceTest`, `RegionStatusTest`, `RestoredParentTest`, `ScriptedLiar`, `StoredInventoryTest` | No: code moved, or follows an interface. | Yes: no assertion, seed or limit has changed. |
+
+It also read three changes from c81166a6 to 0fdca3c7 again.
+
+| Test and change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `PacketCheck` excuses the losses of a preempted flow, and a receiver's time without a path | Yes: the state follows the removal, and a stream makes no copy for such a receiver. | Yes. The first needs a preemptible flow, a packet without a path, and a shown preemption, or in the last 2 s a more urgent flow without a path. For the second, `TableCheck` requires a cause. `copy_missing` is stricter. |
+| `Iec104Peer`: the codec of PLC4X replaces the stack j60870 | No | For the network, yes: the same 500 points over TCP. **Not as evidence of interoperability:** the handshake is the test's own, and nothing checks sequence numbers or timers. |
+| `RandomOperationsTest` | No | Stricter: the earlier test keeps its seeds, draws and assertions, and only the new one permits moves. |
