@@ -59,6 +59,8 @@ class WarmUpPriorityTest {
         fixture.cluster.getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 500 * MS, true);
         fixture.putFlow(fixture.createFlow("b", "f").setPriority(otherPriority), 0);
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e").setPriority(0), 0);
+        // The election takes a random time of up to 500 ms, which would hide or feign a delay.
+        fixture.measureMsUntil(fixture.cluster.getGroup(Network.PARENT_GROUP)::hasReachableLeader);
         long elapsedMs = fixture.measureMsUntil(() -> fixture.isForwarding(flow));
         checkState(fixture.isForwarding(flow));
         return elapsedMs;
