@@ -1,6 +1,6 @@
-# Beside a storm, a steady loss can take over 2 s to detect
+# Beside a storm, a steady loss could take over 2 s to detect
 
-**Open. Found by** `DetectionTest`, whose one start time began to fail when new code drew other random numbers.
+**Found by** `DetectionTest`, whose one start time began to fail when new code drew other random numbers.
 
 **How it shows.** A flow of 50 packets a second loses one in ten, while another domain causes a storm. Over 60 start times, the flow moved after 1.3 to 2.3 s, and 3 times after more than 2 s.
 The code before the changed random numbers took 1.3 to 2.2 s, and more than 2 s in 4 of 60.
@@ -14,4 +14,12 @@ The code before the changed random numbers took 1.3 to 2.2 s, and more than 2 s 
 | 5 or 7 readings before the first measurement ends | 1 of 30 and 4 of 24 above 2 s |
 | Growth by 2 packets instead of a factor of 2 | 3 of 24 above 2 s |
 
-**Test.** `DetectionTest.stormOfOwnFlowsDoesNotDelayDetectionOfSteadyLoss` has the same limit and the same first start time, and 59 more. It is expected to fail.
+A trace of the slowest starts showed a second cause. Each measurement waited for a sweep with a new maximum, and a packet in flight could hide one, which cost 200 ms each time.
+
+**Fix.** A check that has proven a further loss is repeated after 150 ms, twice at most, without waiting for a sweep. The proof is unchanged.
+
+**Result.** Over 100 start times, the flow moved after 1.28 to 1.97 s, with a median of 1.5 s. Just before the fix, 1 of 60 took 2.07 s. The margin is small: the bounds' looseness remains.
+
+**Cost.** Up to two more measurements after each proven loss.
+
+**Test.** `DetectionTest.stormOfOwnFlowsDoesNotDelayDetectionOfSteadyLoss` has the same limit and the same first start time, and 59 more.

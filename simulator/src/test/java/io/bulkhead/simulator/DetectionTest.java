@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the parent concludes from counters and probes, and what it must not. Domain x misbehaves. */
 class DetectionTest {
@@ -219,7 +218,6 @@ class DetectionTest {
 
     /** The time depends on the phase of the counters' reads, so one start time proves little. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void stormOfOwnFlowsDoesNotDelayDetectionOfSteadyLoss() {
         for (int index = 0; index < 60; index++) {
             assertThat(measureDetectionInStormMs("steady loss", 37 * index)).isLessThan(2_000);

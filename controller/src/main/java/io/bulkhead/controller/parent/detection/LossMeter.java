@@ -110,6 +110,9 @@ final class LossMeter {
 
         long firstLostCount;
 
+        /** The measurements since the last of those. */
+        int steadyMeasurementCount;
+
         /** The greatest lower bound since the last steady loss. */
         long maxLowerBound = Long.MIN_VALUE;
 
@@ -143,6 +146,7 @@ final class LossMeter {
             if (lostCount > measuredLostCount && lossyMeasurementCount++ == 0) {
                 firstLostCount = lostCount;
             }
+            steadyMeasurementCount = lostCount > measuredLostCount ? 0 : steadyMeasurementCount + 1;
             measuredLostCount = lostCount;
             hasUpperBound = false;
         }
@@ -203,6 +207,11 @@ final class LossMeter {
         pairs.forEach(Pair::endMeasurement);
         probeArrivals.clear();
         probeTimesNs.clear();
+    }
+
+    /** Returns whether one of the last two measurements has proven a further loss, which is not yet known to be steady. */
+    boolean hasRecentLoss() {
+        return pairs.stream().anyMatch(pair -> pair.lostCount > 0 && pair.steadyMeasurementCount < 2);
     }
 
     void addReading(int observerIndex, Reading reading) {

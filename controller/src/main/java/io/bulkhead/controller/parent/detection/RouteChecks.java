@@ -52,6 +52,9 @@ final class RouteChecks {
 
     private static final long RECHECK_INTERVAL_NS = 2_000 * Timing.MS;
 
+    /** Losses that are closer together are one burst. */
+    private static final long REPEAT_DELAY_NS = 150 * Timing.MS;
+
     /** A check keeps its bounds this long: at a packet a second, a loss of 1% shows once in 100 s. */
     private static final long CHECK_LIFETIME_NS = 600_000 * Timing.MS;
 
@@ -113,6 +116,9 @@ final class RouteChecks {
 
     /** The passive checks that have new counts. */
     private final ObjectLinkedOpenHashSet<RouteCheck> answeredChecks = new ObjectLinkedOpenHashSet<>();
+
+    /** The checks with a recent loss, in the order of their ends. A sweep can miss the next loss, so they do not wait for one. */
+    private final ObjectLinkedOpenHashSet<RouteCheck> repeatedChecks = new ObjectLinkedOpenHashSet<>();
 
     /** Each takes the time, and may change paths or trust. */
     private final ArrayDeque<LongConsumer> pendingFindings = new ArrayDeque<>();
@@ -226,6 +232,14 @@ final class RouteChecks {
             advanceCheck(answeredChecks.removeFirst(), listener, nowNs);
         }
         quota.copyActiveChecks().forEach(check -> advanceCheck(check, listener, nowNs));
+        while (!repeatedChecks.isEmpty()
+                && (repeatedChecks.first().isMeasuring()
+                        || repeatedChecks.first().getIdleTimeNs(nowNs) >= REPEAT_DELAY_NS)) {
+            RouteCheck check = repeatedChecks.removeFirst();
+            if (!check.isMeasuring() && check.equals(checksByLabel.get(check.route.label))) {
+                checkRoute(check.route, false, nowNs);
+            }
+        }
         if (nowNs - reviewedNs >= RECHECK_INTERVAL_NS) {
             reviewedNs = nowNs;
             lossyRoutesByLabel.values().forEach(lossy -> checkRoute(lossy.route, true, nowNs));
@@ -251,6 +265,9 @@ final class RouteChecks {
         if (!check.isMeasuring()) {
             removeMeasurement(check.route);
             pendingFindings.add(timeNs -> clearIfRecovered(check));
+            if (check.meter.hasRecentLoss()) {
+                repeatedChecks.add(check);
+            }
         }
     }
 
