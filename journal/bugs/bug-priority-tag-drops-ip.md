@@ -14,6 +14,6 @@
 | The XDP filter removes the tag | A device that strips tags itself hides them from it, and only Linux has it. |
 | **Output to `OFPP_TABLE`** | Chosen. The upgrade only adds entries. |
 
-**Cost.** OpenFlow 1.3 guarantees that output only to a packet-out. Open vSwitch accepts it in an entry, and the software switch now does, once for each frame. A switch that rejects it forwards as before, and raises `switch_rejected_change`.
+**Cost.** OpenFlow 1.3 guarantees that output only to a packet-out. Open vSwitch accepts it in an entry, and the software switch now does, once for each frame. A switch that rejects it forwards as before, and raises `switch_rejected_change`. It is not asked again until its next synchronization.
 
 **Tests.** `AccessPortTest`; on Open vSwitch, `OvsQueuesIT.priorityTagIsRemovedAndSelectsNoQueue`.

@@ -30,6 +30,7 @@ import io.bulkhead.openflow.TestFrames.Label;
 import io.bulkhead.openflow.pipeline.Frames;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +68,23 @@ class AccessPortTest {
 
         assertThat(sendFromSource(addTag(request, PRIORITY_TAG)).frame())
                 .isEqualTo(sendFromSource(request).frame());
+    }
+
+    /** The filter turns OFPP_TABLE into the invalid port 0. */
+    @Test
+    void switchThatRejectsTheOutputToItsTableIsNotAskedAgain() {
+        TestReplica replica = new TestReplica(new TestDomain());
+        HexFormat hex = HexFormat.of();
+        replica.connections.get(FIRST).requestFilter =
+                message -> hex.parseHex(hex.formatHex(message).replace("00000010fffffff9", "0000001000000000"));
+        replica.startTerm(1);
+        replica.takeChanges();
+
+        replica.advanceTime(70_000);
+
+        assertThat(replica.readySwitches).contains(FIRST);
+        assertThat(replica.capacities.get(FIRST).rejectedRules()).hasSize(2);
+        assertThat(replica.takeChanges()).isEmpty();
     }
 
     @Test

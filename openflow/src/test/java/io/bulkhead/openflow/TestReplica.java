@@ -150,6 +150,7 @@ final class TestReplica implements DataPlane.Listener {
         final SwitchSession session;
         final ControllerSession switchSide;
         UnaryOperator<OFMessage> replyFilter = UnaryOperator.identity();
+        UnaryOperator<byte[]> requestFilter = UnaryOperator.identity();
         UnaryOperator<byte[]> replyCorruption;
         boolean isClosed;
 
@@ -201,7 +202,8 @@ final class TestReplica implements DataPlane.Listener {
         }
 
         private void deliverMessage(byte[] message) {
-            domain.events.add(() -> device.receiveMessage(switchSide, message.clone(), domain.timeNs));
+            domain.events.add(
+                    () -> device.receiveMessage(switchSide, requestFilter.apply(message.clone()), domain.timeNs));
         }
     }
 }

@@ -177,14 +177,16 @@ public final class TableCapacity {
         return rejections.containsKey(ChangeXids.toAddition(Wire.getXid(change)));
     }
 
-    /** Returns whether the switch may now accept a rule that it rejected. */
+    /** Returns whether the switch may now accept a rule that it rejected. It may lack the action for priority tags for good. */
     public boolean isRetryUseful() {
         boolean[] hasFreeSlot = new boolean[resources.length];
         for (int index = 0; index <= METERS; index++) {
             hasFreeSlot[index] = countInstalled(index) < resources[index].limit;
         }
         return rejections.values().stream()
-                .anyMatch(rejection -> !rejection.error.isFull() || hasFreeSlot[rejection.getFullResource()]);
+                .anyMatch(rejection -> rejection.error.isFull()
+                        ? hasFreeSlot[rejection.getFullResource()]
+                        : !(rejection.rule.id instanceof RuleId.PriorityTagId));
     }
 
     int getMaxMeterId() {
