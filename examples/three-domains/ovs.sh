@@ -38,7 +38,7 @@ list_address_conflicts() {
 check_preconditions() {
     local name file conflicts
     ((EUID == 0)) || exit_with_error "up needs root"
-    for name in bulkhead ip ss tc ethtool ovs-vsctl ovs-vswitchd ovsdb-server ovsdb-tool; do
+    for name in bulkhead ip ss tc ethtool ovs-appctl ovs-vsctl ovs-vswitchd ovsdb-server ovsdb-tool; do
         command -v "$name" >/dev/null || exit_with_error "$name is not installed"
     done
     for name in "${domains[@]}"; do
@@ -91,6 +91,7 @@ add_domain() {
     local options=(--detach --pidfile -vconsole:off -vsyslog:off --log-file)
     ip netns exec "bulkhead-$domain" ovsdb-server "$OVS_RUNDIR/conf.db" --remote=punix:db.sock "${options[@]}"
     ip netns exec "bulkhead-$domain" ovs-vswitchd "${options[@]}"
+    ovs-appctl upcall/disable-megaflows >/dev/null
     configure_ovs "$domain" set-ssl "$tls/key.pem" "$tls/cert.pem" "$tls/ca.pem"
 }
 

@@ -90,8 +90,9 @@ class SwitchSetupIT {
 
     private static final String CHECK = "bulkhead switch check . --network ../network.json";
 
-    // Among the manual's blocks of commands. The one between them needs systemd.
+    // Among the manual's blocks of commands. That of the unit needs systemd.
     private static final int PORT_SCRIPT_INDEX = 0;
+    private static final int UNIT_INDEX = 1;
     private static final int DATABASE_COMMANDS_INDEX = 2;
 
     @TempDir
@@ -153,6 +154,39 @@ class SwitchSetupIT {
                 ip netns exec host1 ping -c 1 -w 30 10.1.0.2
                 echo "delivered_count=$(($(count_requests) - first_count))"
                 """)).contains("delivered_count=" + (hasFilter ? 1 : 0));
+    }
+
+    /** While the first table is empty, a datagram to another port would leave a cache entry that overlaps those of all 40. */
+    @Test
+    void cacheDropsNothingAfterAnEntryReturns() throws Exception {
+        String startCommand = readCommands(UNIT_INDEX).replaceAll("(?s).*ExecStartPost=-([^\n]*\n).*", "$1");
+
+        assertThat(runSuccessfully(SWITCH_HOST + readRecipe() + startCommand + """
+                ovs-vsctl set Interface eth1 bfd:enable=false -- set Open_vSwitch . other_config:max-idle=120000
+                ip -n host1 link set eth0 address 02:00:00:00:00:01
+                ip -n host2 neighbour add 10.1.0.1 lladdr 02:00:00:00:00:01 dev eth0
+                change_table() { ovs-ofctl -O OpenFlow13 "$@"; ovs-appctl revalidator/wait; ovs-appctl revalidator/wait; }
+                send_datagrams() { ip netns exec host2 bash -c 'for port in $(seq $0 $1); do echo >/dev/udp/10.1.0.1/$port; done' $1 $2; }
+                wait_for_count() {
+                    for _ in $(seq 100); do
+                        count=$(ip netns exec host1 nstat -saz UdpNoPorts | awk 'END {print $2}')
+                        [ $count = $1 ] && break
+                        sleep 0.1
+                    done
+                }
+                seq -f 'table=1,udp,udp_dst=%g,actions=output:1' 1001 1040 | ovs-ofctl -O OpenFlow13 add-flows br0 -
+                change_table add-flow br0 in_port=2,actions=goto_table:1
+                send_datagrams 1001 1040
+                wait_for_count 40
+                change_table del-flows br0 table=0
+                send_datagrams 2000 2000
+                ovs-appctl revalidator/wait
+                change_table add-flow br0 in_port=2,actions=goto_table:1
+                send_datagrams 1001 1040
+                wait_for_count 80
+                echo "delivered_count=$count"
+                """))
+                .contains("delivered_count=80");
     }
 
     @Test

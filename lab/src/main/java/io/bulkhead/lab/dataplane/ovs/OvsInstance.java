@@ -42,6 +42,7 @@ final class OvsInstance implements AutoCloseable {
 
     private final Process database;
     private Process switchDaemon;
+    private long configuredPid;
 
     OvsInstance(Path directory, NetworkNamespace namespace, int niceness) throws IOException {
         this.niceness = niceness;
@@ -64,6 +65,14 @@ final class OvsInstance implements AutoCloseable {
         }
         Command.run(arguments);
         PacketSocket.enlargeBuffers(switchDaemon, PORT_BUFFER_BYTES, SEND_BUFFER_BYTES);
+        if (configuredPid != switchDaemon.pid()) {
+            configuredPid = switchDaemon.pid();
+            // As in docs/switches.md. The database cannot store it.
+            Command.run(List.of(
+                    "ovs-appctl",
+                    "--target=" + getSocket("ovs-vswitchd." + configuredPid + ".ctl"),
+                    "upcall/disable-megaflows"));
+        }
     }
 
     /** Returns the Unix socket on which a bridge accepts OpenFlow connections. */
