@@ -135,6 +135,9 @@ The goal was 5,000 in each mode. One core of a busy machine ran about one seed a
 | 3da75aac | `--tiers 3` | 613000400-613000799 | none |
 | 3da75aac | `--profile maintenance --tiers 3` | 611000400-611000799 | 611000677, `GROUP_DIVERSITY`: [fixed](bugs/bug-member-shares-adopted-path.md) |
 | 3da75aac | `--profile maintenance` | 612000400-612000799 | 612000454, a fault of the new scenario |
+| 1da2b0b0 | `--tiers 4` | 615000000-615000199 | none |
+| 1da2b0b0 | `--profile maintenance --tiers 3` | 616000000-616000199 | none |
+| 1da2b0b0 | `--profile preemption --tiers 3` | 617000000-617000149 | none |
 
 The profile `maintenance` adds what the others lack: restores by an operator, also of the top group, changed inventories, rejected puts, and children that are late but in order. It is a profile of its own, so that pinned seeds keep their scenarios.
 Its restore of the top group loses paths, and no request; `RollbackSweepTest` has those. In seed 612000454 a flow's source was restored too, so its path had no known revision, and was committed again over the same links.
