@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of the network moves, readdresses or removes endpoints of domain a, whose second switch has the link to b. */
 class EndpointChangeTest {
@@ -163,9 +164,18 @@ class EndpointChangeTest {
         assertThat(usage.endpoints().stream()).containsExactly(0);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1})
-    void linksOfLostRulesAtAnUnreadSwitchAreInUse(int unreadCount) {
+    @Test
+    void linksOfLostRulesAtAnUnreadSwitchAreInUse() {
+        assertLinkIsUsedUntilSwitchesAreRead(1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void linksOfLostRulesAreInUseWhileNoSwitchIsConnected() {
+        assertLinkIsUsedUntilSwitchesAreRead(2);
+    }
+
+    private void assertLinkIsUsedUntilSwitchesAreRead(int unreadCount) {
         start(false);
         FlowSpec flow = putFlow(LEAF_ENDPOINT, REMOTE_ENDPOINT);
         List<Host> unread = chain.fabric.getDomainSwitches("a").stream()

@@ -119,6 +119,23 @@ class IngressTest {
     }
 
     @Test
+    void switchesOverOnTheUndatedNoticeOfRelease020() {
+        installPair();
+
+        domain.dataPlane
+                .getListener()
+                .onNeighbourMessage(
+                        EAST,
+                        NeighbourMessage.newBuilder()
+                                .addFailedRoutes(100)
+                                .build()
+                                .toByteArray());
+        domain.settle();
+
+        assertThat(domain.getRule(KEY).active().version()).isEqualTo(2);
+    }
+
+    @Test
     void switchesOverAndReportsBrokenFirstLegBeforeCommitButSendsStatusAfterIt() {
         installPair();
         domain.setBranchUp(domain.traceActiveBranch(KEY), false);

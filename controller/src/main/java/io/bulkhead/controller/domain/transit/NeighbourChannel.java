@@ -104,7 +104,10 @@ final class NeighbourChannel {
         }
         boolean isCurrent =
                 message.getReceivedToken() == sentToken && nowNs - message.getReceiverTimeNs() <= MAX_NOTICE_AGE_NS;
-        return isCurrent ? message : NeighbourMessage.getDefaultInstance();
+        // Release 0.2.0 does not date its notices, and a neighbour may run it during an upgrade.
+        boolean isUndated =
+                message.getReceivedToken() == 0 && message.getReceiverTimeNs() == 0 && message.getToken() == 0;
+        return isCurrent || isUndated ? message : NeighbourMessage.getDefaultInstance();
     }
 
     private void acceptToken(NeighbourMessage message, long nowNs) {
