@@ -162,6 +162,10 @@ class EndpointChangeTest {
 
         assertThat(chain.isForwarding(flow)).isTrue();
         assertThat(usage.endpoints().stream()).containsExactly(0);
+        DomainInventory.Builder withoutSwitch = present.toBuilder();
+        removeLeaf(withoutSwitch);
+        assertThat(DomainUsage.read(present, withoutSwitch.build(), copyStore("a")))
+                .isEqualTo(new InventoryUsage());
     }
 
     @Test
