@@ -5,7 +5,7 @@ A model-made review of the manual of 0.5.0 found 20 pairs of statements that con
 
 | The stronger statement | The other one | Result | Evidence |
 | --- | --- | --- | --- |
-| `deleted` needs the switch's confirmation. | It rests on a domain's word. | Kept with an honest source. [No design](bugs/bug-early-deleted.md) can check a lying one; `confirmed_by` names it, and a quarantined one is [not believed alone](bugs/bug-quarantine-keeps-delete-pending.md). | `EarlyDeleteTest` |
+| `deleted` needs the switch's confirmation. | It rests on a domain's word. | Kept with an honest source. [No design](bugs/bug-early-deleted.md) can check a lying one; `confirmed_by` names it, and a quarantined one is [not believed](bugs/bug-quarantine-keeps-delete-pending.md). | `EarlyDeleteTest` |
 | A liar affects only the flows that cross it. | It delays others' packets, and gets a group member refused. | The refusal is [fixed](bugs/bug-false-shared-srlg.md). The delays of packets and of preemptions are listed. | `FalseRefusalTest` |
 | An unplanned large cut takes 3.3 to 5.9 s. | It takes 4 to 12 s. | The README, the performance page and the known issues now give one figure. It is above 2 s, and listed. | By reading |
 | Only a loss of signal, or proof, shuts a path without a replacement. | A release withdraws overbooked and denied paths. | Kept for every path that avoids the released domain. A path that overbooks a link cannot stay without breaking `NoOverload`, and a denied one has no reservation, on its source's own word. | `LiarRecoveryTest`, `UnknownPathTest` |

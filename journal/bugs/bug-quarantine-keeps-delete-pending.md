@@ -1,17 +1,16 @@
-# A delete stayed `pending` for as long as its source was quarantined
+# A delete stays `pending` for as long as its source is quarantined
 
-**Found by** a model-made review of the manual's limits, and by the scenario `region-blackhole`, which ended with pending deletes.
+**Open.** Found by a model-made review of the manual's limits, and by the scenario `region-blackhole`, which ended with pending deletes.
 
-**Cause.** The word of a quarantined source confirmed no removal, and nothing else did.
+**Cause.** The word of a quarantined source frees the flow's capacity but confirms no removal, and nothing else does.
 
-**Fix.** Its confirmation frees the flow's paths, as before. If the flow ends in another child, the delete completes 5 s later: the other domains have then dropped its hops, or its share of their meters.
-A source that confirms nothing keeps the delete `pending`, as one that is down does, since an honest one may have a disconnected switch.
+**Attempt, undone** (a10de663). For a flow that ends in another child, the delete completed 5 s after its paths were released, when the other domains should have dropped its hops.
+A model-made tester then saw `deleted` on real processes while all 381 packets of a lying source arrived. Either of two triggers sufficed: the next domain's controllers were down, so its hop stayed, or another flow kept the route in use.
+A false `deleted` is worse than a late one.
 
-**Rejected.** Believing a quarantined source at once, like any other. `deleted` would then show on a proven liar's word while its packets still arrive.
+**What a fix needs.** A confirmation from another domain that the route's hop is gone. That helps only a flow with a route of its own.
 
-**No fix is possible** for a flow that also ends in the quarantined child. Every message about it is that child's, so a liar that keeps the entry looks like an honest child that has removed it.
+**No fix is possible** for a flow that ends in the quarantined child, or shares its route, since no other domain can tell its packets apart. A liar that keeps the entry then looks like an honest child that has removed it.
 Any design that ends the one delete shows a false `deleted` for the other, which `TrueStatus` forbids. The release ends it.
 
-**Cost.** None for other deletes. On a route that other flows keep in use, a liar can still send the deleted flow's packets in place of theirs, as it can any packet.
-
-**Test.** `EarlyDeleteTest.deleteOfAFlowThatLeavesItsQuarantinedSourceEndsWithItsHops`.
+**Tests.** In `EarlyDeleteTest`, `deleteOfAFlowThatLeavesItsQuarantinedSourceEndsWithItsHops` is expected to fail, and `quarantinedSourceConfirmsNoRemovalOfAFlowOnASharedRoute` guards against that attempt.

@@ -323,7 +323,6 @@ final class Reconciler {
 
     /** A quarantined source cannot keep a deleted flow's capacity: the next domains lower their meters. The delete stays pending. */
     void enforceDeletes() {
-        retirer.confirmDrainedRemovals(context.parent.getTimeNs());
         overdueDeletes.removeIf(flow -> flow.getState() == FlowState.DELETED);
         for (Flow flow : overdueDeletes) {
             for (Flow direction : flow.getDirections()) {

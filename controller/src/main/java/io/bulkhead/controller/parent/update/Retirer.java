@@ -8,7 +8,6 @@ import io.bulkhead.controller.parent.state.PathEditor;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.PathPolicies;
-import io.bulkhead.model.QueueModel;
 import io.bulkhead.model.Receivers;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ChangeCause;
@@ -16,24 +15,16 @@ import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.PathRecord;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Step 5 of an update: brings a flow's paths in line with what its ingress has, and retires those that it will never select. */
 final class Retirer {
     static final int MAX_PATH_COUNT = 2;
 
-    /** A removed route's hops stay for the drain time, and their domains then need a moment to delete them. */
-    private static final long HOP_RETENTION_NS = (QueueModel.DRAIN_MS + 1_000) * 1_000_000;
-
     private final EngineContext context;
     private final PathEditor paths;
     private final FailureHandler failures;
     private final PathValidator validator;
-
-    /** The directions whose removal a quarantined source has confirmed, with the last time at which each held a path. */
-    private final Map<Flow, Long> lastHeldTimesNs = new LinkedHashMap<>();
 
     Retirer(EngineContext context, FailureHandler failures, PathValidator validator) {
         this.validator = validator;
@@ -42,34 +33,11 @@ final class Retirer {
         paths = context.paths;
     }
 
-    /**
-     * The word of a quarantined source only frees capacity. A flow that leaves it is deleted once the other domains have dropped
-     * its hops. Nothing else sees a flow that stays inside.
-     */
+    /** Only the source can see its switch, so the word of a quarantined one frees capacity and confirms nothing. */
     void onRemovalConfirmed(Flow direction) {
-        if (!context.parent.trust().isQuarantined(direction.source.getDomain())) {
-            confirmRemoval(direction);
-            return;
-        }
-        onIngressFenced(direction);
-        if (isAwaitingRemoval(direction) && !direction.isLocal()) {
-            lastHeldTimesNs.putIfAbsent(direction, context.parent.getTimeNs());
-        }
-    }
-
-    void confirmDrainedRemovals(long nowNs) {
-        lastHeldTimesNs.keySet().removeIf(direction -> !isAwaitingRemoval(direction));
-        lastHeldTimesNs.replaceAll(
-                (direction, timeNs) -> direction.copyHeldPaths().isEmpty() ? timeNs : nowNs);
-        lastHeldTimesNs.forEach((direction, timeNs) -> {
-            if (nowNs - timeNs > HOP_RETENTION_NS) {
-                confirmRemoval(direction);
-            }
-        });
-    }
-
-    private void confirmRemoval(Flow direction) {
-        if (isAwaitingRemoval(direction)) {
+        if (context.parent.trust().isQuarantined(direction.source.getDomain())) {
+            onIngressFenced(direction);
+        } else if (isAwaitingRemoval(direction)) {
             paths.confirmRemoval(direction);
             completeDelete(direction.owner);
         }
