@@ -374,7 +374,9 @@ public final class LatencyAuditor {
         long floorNs = audit.getQuartileNs(1) - FLOOR_TOLERANCE_NS;
         long provenNs = Math.max(measuredNs, extendSeries(route, floorNs));
         if (audit.getEstimateNs(1) > boundNs) {
-            estimates.addEstimate(route, audit.getEstimateNs(1), provenNs, isImpaired || provenNs > boundNs);
+            // The tolerance belongs to the decision. Without it, the estimate could be below every sample.
+            estimates.addEstimate(
+                    route, audit.getEstimateNs(1) + TOLERANCE_NS, provenNs, isImpaired || provenNs > boundNs);
         } else {
             estimates.clearEstimate(route);
         }

@@ -50,6 +50,9 @@ final class RouteChecks {
     /** A slow flow would need minutes to rule out steady loss. At 25% loss, 1 in 10,000 runs of this many packets loses none. */
     private static final int RECOVERY_COUNT_AFTER_FIRST_OUTAGE = 32;
 
+    /** The start and the end of an outage can each look like a steady loss. Further ones show that the loss is partial. */
+    private static final int MAX_STEADY_LOSSES_PER_OUTAGE = 3;
+
     private static final long RECHECK_INTERVAL_NS = 2_000 * Timing.MS;
 
     /** Losses that are closer together are one burst. */
@@ -85,6 +88,7 @@ final class RouteChecks {
         boolean deliversSomePackets;
 
         boolean hasSteadyLoss;
+        int steadyLossCount;
 
         /** Its first loss was {@linkplain Loss#isHeavy heavy}, and its check has seen no earlier one end. */
         boolean isFirstOutage;
@@ -363,6 +367,9 @@ final class RouteChecks {
                     route, evidence == Evidence.LATE ? LATE_HEALTH : LOSSY_HEALTH, loss.fromIndex(), loss.toIndex());
             lossy.isFirstOutage |= isNew && loss.isHeavy() && !check.hasRecoveredFromOutage;
             lossy.hasSteadyLoss |= loss.kind() == Loss.Kind.STEADY;
+            if (loss.kind() == Loss.Kind.STEADY && ++lossy.steadyLossCount > MAX_STEADY_LOSSES_PER_OUTAGE) {
+                lossy.isFirstOutage = false;
+            }
             lossy.deliversSomePackets |= check.meter.losesSomeProbes();
             if (loss.kind() == Loss.Kind.TOTAL && !isExplained) {
                 applySilence(lossy, loss, isPinged, nowNs);
