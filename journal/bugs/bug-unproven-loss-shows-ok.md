@@ -7,7 +7,7 @@
 **Cause.** The status waited for the proof that moves flows. That proof allows for counters that are 2 s old and for full queues, so it needs a loss of 10 s of *all* traffic to the leg's end.
 
 **Fix.** The status no longer waits for it. `DeficitTrend` measures the counters' real skew, as the largest recent fall of their difference. Ten rises above that skew, or two intervals in which nothing arrives, make the flows `degraded` with `frames_dropped`.
-That concerns every leg to that end. Only the proof moves a flow.
+That concerns every leg to that end, or only the access port if the leg delivers all packets to another one: a model-made tester saw the flows of other ports degraded. Only the proof moves a flow.
 
 In the simulator, a total loss shows within 30 s, 1% of 50 packets a second within 90 s, and the total loss of one packet a second beside 1,000 within 120 s.
 

@@ -55,6 +55,26 @@ class LegLossTest {
                 .toList();
     }
 
+    @Test
+    void unprovenLossAtOnePortDegradesNoFlowToAnotherPort() {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of(), Map.of("a", 1), "200 a e");
+        FlowSpec flow = fixture.startFlow("a", "a");
+        FlowSpec other =
+                fixture.putFlow(fixture.createFlow("a", "a").setDestination(NetworkBuilder.getEndpointId("a", 2)), 300);
+        fixture.startTraffic(other);
+        AtomicInteger sentCount = new AtomicInteger();
+
+        dropInsideNextSwitch(
+                fixture,
+                "a",
+                frame -> ByteBuffer.wrap(frame.toByteArray()).getShort(LABELLED_PORT_OFFSET) == flow.getPort()
+                        && sentCount.incrementAndGet() % 50 == 0);
+        fixture.runForMs(120_000);
+
+        assertThat(getCause(fixture, flow)).isEqualTo(Cause.FRAMES_DROPPED);
+        assertThat(getCause(fixture, other)).isEqualTo(Cause.NONE);
+    }
+
     /** Both flows have one leg, and nothing shows that the second one's port is affected. */
     @Test
     void outageAtOnePortShowsNoFlowToAnotherPortAsDown() {

@@ -214,7 +214,7 @@ public final class LegCounters {
                         .forEach((int port) -> sink.addProbes(getProbes(port).newMissingCount));
             }
             return !sink.addReading(ended.countsBySink.get(entry.getLongKey()), ended.startNs, ended.replyNs)
-                    || !reviewVerdict(sink, nowNs);
+                    || !reviewVerdict(entry.getLongKey(), sink, nowNs);
         });
         updateOutages();
     }
@@ -265,7 +265,7 @@ public final class LegCounters {
     }
 
     /** Returns false once the flows have left the legs that lost packets, so that the sink starts anew. */
-    private boolean reviewVerdict(LegSink sink, long nowNs) {
+    private boolean reviewVerdict(long sinkKey, LegSink sink, long nowNs) {
         LossyLegs verdicts = context.linkVerifier.lossyLegs;
         sink.loss.expireHoldDown(nowNs);
         sink.doubtfulLegs.forEach(verdicts::removeDoubt);
@@ -273,7 +273,18 @@ public final class LegCounters {
         if (!sink.loss.isLossy()) {
             sink.suspectLegs.forEach(verdicts::removeVerdict);
             sink.suspectLegs = List.of();
-            sink.doubtfulLegs.forEach(leg -> verdicts.addVerdict(leg, false, nowNs));
+            for (Leg leg : sink.doubtfulLegs) {
+                if (!leg.hasExitPort() && deliversToAnotherSink(leg)) {
+                    context.linkVerifier
+                            .ports
+                            .getAccessPorts()
+                            .get((int) sinkKey)
+                            .outbound
+                            .recordDrop();
+                } else {
+                    verdicts.addVerdict(leg, false, nowNs);
+                }
+            }
         } else if (sink.suspectLegs.isEmpty()) {
             // Nothing else verifies a disconnected switch, so it is the likely cause.
             List<Leg> unverifiedLegs = sink.listActiveLegs().stream()
@@ -289,6 +300,15 @@ public final class LegCounters {
             return false;
         }
         return true;
+    }
+
+    /** A leg serves every access port of its last switch. If one of them lacks no packet, a doubt concerns the port and not the leg. */
+    private boolean deliversToAnotherSink(Leg leg) {
+        return sinks.values().stream()
+                .anyMatch(sink -> !sink.trend.isSuspect()
+                        && !sink.trend.showsLoss()
+                        && !sink.loss.isSuspect()
+                        && sink.listActiveLegs().contains(leg));
     }
 
     private boolean crossesUnreadySwitch(Leg leg) {
