@@ -201,7 +201,7 @@ final class PortCheck {
         }
         // No frame waits at a virtual interface, which has no line rate.
         if (port.isPhysical() && port.getSpeedKbps() > 0) {
-            checkQueues(port, port.getSpeedKbps());
+            checkQueues(port, port.getSpeedKbps(), true);
         }
     }
 
@@ -252,10 +252,10 @@ final class PortCheck {
                             + NetworkFile.formatMbps(link.capacityKbps()),
                     "# Correct the interface's negotiation, or capacity_mbps in network.json.");
         }
-        checkQueues(port, link.capacityKbps());
+        checkQueues(port, link.capacityKbps(), false);
     }
 
-    private void checkQueues(Port port, long capacityKbps) throws IOException {
+    private void checkQueues(Port port, long capacityKbps, boolean isAccessPort) throws IOException {
         maxLineRateKbps = Math.max(maxLineRateKbps, capacityKbps);
         if (port.port.selectReferenced("qos", qosTable).stream()
                 .noneMatch(qos -> qos.getString("type").equals("linux-noop"))) {
@@ -265,7 +265,7 @@ final class PortCheck {
                     "ovs-vsctl set Port " + port.port.getString("name")
                             + " qos=@qos -- --id=@qos create QoS type=linux-noop");
         }
-        new QueueCheck(host, port.name(), capacityKbps, port.isPhysical())
+        new QueueCheck(host, port.name(), capacityKbps, port.isPhysical(), isAccessPort)
                 .findFault(port.subject)
                 .ifPresent(faults::add);
     }

@@ -15,8 +15,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.types.MacAddress;
 
-/** Compares the traffic control of one link's interface with {@link LinkQueues}. */
-record QueueCheck(Host host, String name, long capacityKbps, boolean isPhysical) {
+/** Compares the traffic control of one port's interface with {@link LinkQueues}. */
+record QueueCheck(Host host, String name, long capacityKbps, boolean isPhysical, boolean isAccessPort) {
     private static final Pattern CEILING = Pattern.compile(" ceil ([0-9.]+)([KMGT]?)bit ");
 
     /** tc prints only the leading digits of a rate. */
@@ -28,8 +28,13 @@ record QueueCheck(Host host, String name, long capacityKbps, boolean isPhysical)
             return Optional.empty();
         }
         List<String> remedy = new ArrayList<>(List.of("tc qdisc del dev " + name + " root 2>/dev/null || true"));
-        LinkQueues.createCommands(name, capacityKbps, isPhysical).forEach(command -> remedy.add("tc " + command));
+        LinkQueues.createCommands(name, capacityKbps, isPhysical, getBufferBytes())
+                .forEach(command -> remedy.add("tc " + command));
         return Optional.of(new Fault(subject, String.join("; ", problems), remedy));
+    }
+
+    private long getBufferBytes() {
+        return isAccessPort ? LinkQueues.ACCESS_BUFFER_BYTES : LinkQueues.computeBufferBytes(capacityKbps);
     }
 
     private List<String> listProblems() throws IOException {
@@ -59,9 +64,12 @@ record QueueCheck(Host host, String name, long capacityKbps, boolean isPhysical)
             if (!queueClass.contains(" prio " + queueId + " ") || !queueClass.contains(" rate 1Tbit ")) {
                 problems.add("queue " + queueId + " is not served in strict priority");
             } else if (!buffer.path("kind").asText().equals("bfifo")
-                    || buffer.at("/options/limit").asLong() < LinkQueues.computeBufferBytes(capacityKbps)) {
-                problems.add("queue " + queueId + " holds less than " + LinkQueues.computeBufferBytes(capacityKbps)
+                    || buffer.at("/options/limit").asLong() < getBufferBytes()) {
+                problems.add("queue " + queueId + " holds less than " + getBufferBytes()
                         + " bytes, and drops permitted bursts");
+            } else if (isAccessPort && buffer.at("/options/limit").asLong() > getBufferBytes()) {
+                problems.add("queue " + queueId + " holds more than " + getBufferBytes()
+                        + " bytes, and can fill the socket that all ports share");
             } else if (!LinkQueues.listAddresses(queueId).stream()
                     .allMatch(address -> hasFilter(filters, address, classId))) {
                 problems.add("no filter selects queue " + queueId + " by its address");

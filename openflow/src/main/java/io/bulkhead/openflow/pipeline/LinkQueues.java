@@ -42,6 +42,12 @@ public final class LinkQueues {
      */
     public static final BpfProgram ACCESS_PROGRAM = createAccessProgram();
 
+    /**
+     * The size of an access port's queues. No admission keeps them from filling, and the daemon's one sending socket is charged up
+     * to 13 times their bytes. If that is full, every port drops frames.
+     */
+    public static final long ACCESS_BUFFER_BYTES = 2_000_000;
+
     /** The destination addresses of queue 0. The first is that of Open vSwitch's BFD. */
     private static final List<MacAddress> CONTROL_MACS =
             List.of(MacAddress.of("00:23:20:00:00:01"), Frames.GATEWAY_MAC);
@@ -106,6 +112,12 @@ public final class LinkQueues {
 
     /** Returns the arguments of each command. With {@code isPhysical}, the shaper counts {@link #ETHERNET_FRAMING}. */
     public static List<String> createCommands(String interfaceName, long capacityKbps, boolean isPhysical) {
+        return createCommands(interfaceName, capacityKbps, isPhysical, computeBufferBytes(capacityKbps));
+    }
+
+    /** {@code bufferBytes} is the size of each queue. */
+    public static List<String> createCommands(
+            String interfaceName, long capacityKbps, boolean isPhysical, long bufferBytes) {
         // The default burst suits only exact timers; this one lasts 1 ms.
         long burstBytes = capacityKbps / Byte.SIZE + LINK_MTU;
         List<String> commands = new ArrayList<>();
@@ -123,8 +135,7 @@ public final class LinkQueues {
             String classId = getClassId(queueId);
             commands.add("class add dev %s parent 10: classid %s htb prio %d %s quantum %d"
                     .formatted(interfaceName, classId, queueId, UNLIMITED_RATE, LINK_MTU));
-            commands.add("qdisc add dev %s parent %s bfifo limit %d"
-                    .formatted(interfaceName, classId, computeBufferBytes(capacityKbps)));
+            commands.add("qdisc add dev %s parent %s bfifo limit %d".formatted(interfaceName, classId, bufferBytes));
             for (MacAddress address : listAddresses(queueId)) {
                 commands.add("filter add dev %s parent 10: protocol all prio 1 u32 match ether dst %s flowid %s"
                         .formatted(interfaceName, address, classId));
