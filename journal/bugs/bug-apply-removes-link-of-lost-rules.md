@@ -10,7 +10,7 @@
 
 **Cost.** After a loss of state, a dead switch blocks the domain's disruptive changes until it is replaced or removed. The refusal names it.
 
-**Open.** A domain that has reached none of its switches since the loss looks like a new one, and accepts any change. If that removes an endpoint, a pending delete of its flow shows `deleted` while the switch forwards it.
+**Open.** A domain that has reached none of its switches since the loss looks like a new one, and accepts any change. The parent's check still protects its endpoints and boundary links.
 Logging the parent's word that flows are missing failed, since such a domain opens no session. The command could pass that word on, which was not built.
 
 **Test.** `EndpointChangeTest.linksOfLostRulesAtAnUnreadSwitchAreInUse`.

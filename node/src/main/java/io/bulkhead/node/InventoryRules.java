@@ -25,6 +25,7 @@ import io.bulkhead.replication.Write;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +41,13 @@ enum InventoryRules {
         }
 
         @Override
-        InventoryUsage readUsage(ByteString present, ByteString next, StoreContents store)
+        InventoryUsage readUsage(ByteString present, ApplyInventory change, StoreContents store)
                 throws InvalidProtocolBufferException {
-            return ParentUsage.read(ParentInventory.parseFrom(present), ParentInventory.parseFrom(next), store);
+            return ParentUsage.read(
+                    ParentInventory.parseFrom(present),
+                    ParentInventory.parseFrom(change.getInventory()),
+                    Set.copyOf(change.getEndpointsOfKeptSwitchesList()),
+                    store);
         }
 
         @Override
@@ -87,9 +92,10 @@ enum InventoryRules {
         }
 
         @Override
-        InventoryUsage readUsage(ByteString present, ByteString next, StoreContents store)
+        InventoryUsage readUsage(ByteString present, ApplyInventory change, StoreContents store)
                 throws InvalidProtocolBufferException {
-            return DomainUsage.read(DomainInventory.parseFrom(present), DomainInventory.parseFrom(next), store);
+            return DomainUsage.read(
+                    DomainInventory.parseFrom(present), DomainInventory.parseFrom(change.getInventory()), store);
         }
 
         @Override
@@ -154,8 +160,8 @@ enum InventoryRules {
     abstract List<InventoryChange> compareInventories(ByteString previous, ByteString next)
             throws InvalidProtocolBufferException;
 
-    /** Returns the elements of {@code present} that flows would still need after a change to {@code next}. */
-    abstract InventoryUsage readUsage(ByteString present, ByteString next, StoreContents store)
+    /** Returns the elements of {@code present} that flows would still need after {@code change}. */
+    abstract InventoryUsage readUsage(ByteString present, ApplyInventory change, StoreContents store)
             throws InvalidProtocolBufferException;
 
     /** Returns what a refusal adds to its list of the elements in use. */
@@ -179,7 +185,10 @@ enum InventoryRules {
         try {
             Map<String, Integer> links = indexUnlimitedLinks(inventory);
             if (!links.isEmpty()) {
-                InventoryUsage usage = readUsage(inventory, inventory, store);
+                InventoryUsage usage = readUsage(
+                        inventory,
+                        ApplyInventory.newBuilder().setInventory(inventory).build(),
+                        store);
                 links.forEach((id, number) -> reply.putUnlimitedLinksKbps(id, usage.getReservedKbps(number)));
             }
         } catch (InvalidProtocolBufferException e) {
@@ -226,7 +235,7 @@ enum InventoryRules {
                 return null;
             }
             StoreContents contents = store.get();
-            InventoryUsage usage = readUsage(present, apply.getInventory(), contents);
+            InventoryUsage usage = readUsage(present, apply, contents);
             String conflicts = disruptive.stream()
                     .filter(change -> selectNumbers(usage, change.kind()).get(change.number()))
                     .limit(MAX_LISTED_CONFLICTS)

@@ -25,6 +25,7 @@ import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Host;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -99,7 +100,7 @@ class EndpointChangeTest {
         ParentInventory.Builder next = present.toBuilder().removeDomains(0).clearBoundaryLinks();
         removeEndpoints(next, endpoint -> endpoint.getDomain() == 0);
 
-        assertThat(ParentUsage.read(present, next.build(), copyStore(PARENT_GROUP)))
+        assertThat(ParentUsage.read(present, next.build(), Set.of(), copyStore(PARENT_GROUP)))
                 .isEqualTo(new InventoryUsage());
         assertThat(DomainUsage.read(getDomainInventory("b"), copyStore("b"))).isEqualTo(new InventoryUsage());
         changeParent(PARENT_GROUP, parent -> parent.clear().mergeFrom(next.build()));
@@ -132,15 +133,20 @@ class EndpointChangeTest {
         for (String id : parentIds) {
             ParentInventory.Builder next = getParentInventory(id).toBuilder();
             removeLeaf(next);
-            InventoryUsage usage = ParentUsage.read(getParentInventory(id), next.build(), copyStore(id));
+            InventoryUsage usage = ParentUsage.read(getParentInventory(id), next.build(), Set.of(), copyStore(id));
             assertThat(usage.endpoints().stream()).as(id).isEmpty();
         }
         DomainInventory.Builder next = getDomainInventory("a").toBuilder();
         removeLeaf(next);
         InventoryUsage usage = DomainUsage.read(getDomainInventory("a"), next.build(), copyStore("a"));
-        assertThat(usage.switches().get(0)).isFalse();
-        assertThat(usage.links().stream()).isEmpty();
-        assertThat(usage.endpoints().stream()).isSubsetOf(1);
+        InventoryUsage expected = new InventoryUsage();
+        // A domain with lost rules counts every remaining element as used.
+        if (restoredGroups.startsWith("a")) {
+            next.getSwitchesList().forEach(entry -> expected.switches().set(entry.getNumber()));
+            next.getPortsList().forEach(port -> expected.boundaryLinks().set(port.getNumber()));
+            next.getEndpointsList().forEach(endpoint -> expected.endpoints().set(endpoint.getNumber()));
+        }
+        assertThat(usage).isEqualTo(expected);
         parentIds.forEach(id -> changeParent(id, EndpointChangeTest::removeLeaf));
         changeDomain("a", EndpointChangeTest::removeLeaf);
 
@@ -162,6 +168,10 @@ class EndpointChangeTest {
 
         assertThat(chain.isForwarding(flow)).isTrue();
         assertThat(usage.endpoints().stream()).containsExactly(0);
+        ParentInventory parent = getParentInventory(PARENT_GROUP);
+        ParentInventory next = parent.toBuilder().removeEndpoints(0).build();
+        assertThat(ParentUsage.read(parent, next, Set.of(LEAF_ENDPOINT), copyStore(PARENT_GROUP)).endpoints().stream())
+                .contains(0);
         DomainInventory.Builder withoutSwitch = present.toBuilder();
         removeLeaf(withoutSwitch);
         assertThat(DomainUsage.read(present, withoutSwitch.build(), copyStore("a")))

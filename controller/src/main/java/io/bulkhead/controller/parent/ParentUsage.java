@@ -15,6 +15,7 @@ import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Finds what the parent's store refers to, and a later inventory must therefore keep. */
@@ -22,14 +23,19 @@ public final class ParentUsage {
     private ParentUsage() {}
 
     public static InventoryUsage read(ParentInventory inventory, StoreContents store) {
-        return read(inventory, inventory, store);
+        return read(inventory, inventory, Set.of(), store);
     }
 
-    /** Omits the pending deletes that a change to {@code next} completes. */
-    public static InventoryUsage read(ParentInventory inventory, ParentInventory next, StoreContents store) {
+    /**
+     * Omits the pending deletes that a change to {@code next} completes. It completes none with paths from one of {@code
+     * endpointsOfKeptSwitches}, since that switch may still forward.
+     */
+    public static InventoryUsage read(
+            ParentInventory inventory, ParentInventory next, Set<String> endpointsOfKeptSwitches, StoreContents store) {
         BoundaryTopology topology = new BoundaryTopology(inventory);
         BoundaryTopology nextTopology = new BoundaryTopology(next);
-        Predicate<String> staysInChild = id -> nextTopology.hasUnmovedEndpoint(topology.getEndpoint(id));
+        Predicate<String> staysInChild =
+                id -> endpointsOfKeptSwitches.contains(id) || nextTopology.hasUnmovedEndpoint(topology.getEndpoint(id));
         InventoryUsage usage = new InventoryUsage();
         for (ByteString value : store.getTable(LogBatch.FLOW_TABLE).values()) {
             FlowRecord record = LogBatch.parseValue(FlowRecord.parser(), value);

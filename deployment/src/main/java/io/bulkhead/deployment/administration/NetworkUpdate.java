@@ -13,9 +13,11 @@ import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.deployment.inventory.InventoryChange;
 import io.bulkhead.deployment.inventory.InventoryDiff;
 import io.bulkhead.deployment.inventory.InventoryNumbers;
+import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.model.network.Contracts;
 import io.bulkhead.model.network.Inventories;
 import java.io.IOException;
@@ -33,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +60,9 @@ public final class NetworkUpdate implements AutoCloseable {
     private final List<Step> steps = new ArrayList<>();
     private final Map<String, MessageLite> unchangedInventories = new LinkedHashMap<>();
     private final List<String> uncheckedDomains = new ArrayList<>();
+
+    /** See {@code ApplyInventory.endpoints_of_kept_switches}. */
+    private final List<String> endpointsOfKeptSwitches = new ArrayList<>();
 
     private final DrainCheck drainCheck = new DrainCheck();
 
@@ -183,6 +189,7 @@ public final class NetworkUpdate implements AutoCloseable {
             drainCheck.addChange(DrainCheck.collectBoundaryIds(running), DrainCheck.collectBoundaryIds(next));
         }
         addDrains(id, DrainCheck.collectIds(next));
+        addEndpointsOfKeptSwitches(running, next);
         if (next.equals(running)) {
             unchangedInventories.put(id, running);
             return;
@@ -197,6 +204,17 @@ public final class NetworkUpdate implements AutoCloseable {
                                 InventoryDiff.compare(running, next).stream(),
                                 InventoryDiff.compareSrlgSharing(running, next).stream())
                         .toList());
+    }
+
+    private void addEndpointsOfKeptSwitches(DomainInventory running, DomainInventory next) {
+        Set<Integer> switches =
+                next.getSwitchesList().stream().map(SwitchEntry::getNumber).collect(Collectors.toSet());
+        Set<String> endpoints =
+                next.getEndpointsList().stream().map(AccessPort::getId).collect(Collectors.toSet());
+        running.getEndpointsList().stream()
+                .filter(endpoint ->
+                        switches.contains(endpoint.getSwitchNumber()) && !endpoints.contains(endpoint.getId()))
+                .forEach(endpoint -> endpointsOfKeptSwitches.add(endpoint.getId()));
     }
 
     public DomainInventory fetchDomainInventory(String domain) throws IOException {
@@ -304,8 +322,9 @@ public final class NetworkUpdate implements AutoCloseable {
         writeCopies(group, inventory);
     }
 
-    private static ApplyInventory.Builder createRequest(MessageLite expected, MessageLite inventory) {
+    private ApplyInventory.Builder createRequest(MessageLite expected, MessageLite inventory) {
         return ApplyInventory.newBuilder()
+                .addAllEndpointsOfKeptSwitches(endpointsOfKeptSwitches)
                 .setExpectedInventory(expected.toByteString())
                 .setInventory(inventory.toByteString());
     }
