@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, and what failed. It describes the code of its time; [the manual](../README.md) describes today's.
-[Open problems](open-problems.md) lists what is unsolved, and [`bugs/`](bugs) has one file for each bug that was investigated.
+The [known issues](../docs/known-issues.md) list what is unsolved, and [`bugs/`](bugs) has one file for each bug that was investigated.
 
 Figures name synthetic reference workloads, which are not in this repository. `wolders` has 40 domains, 6,000 switches and 120,000 flows, like the default of `lab generate`. `small` has 8 domains and 1,500 flows,
 `regions` 12 domains in 3 regions and 5,000 flows, and `regions-large` 48 domains in 6 regions and 40,000 flows. `check-run` is a model-made checker of the lab's evidence that is independent of the judge.
@@ -15,6 +15,7 @@ Figures name synthetic reference workloads, which are not in this repository. `w
 - [The parent's searches](parallel-search.md)
 - [Refusals in a full network](refusals.md)
 - [Large shortages](shortages.md)
+- [Shortages and slow machines, on many machines](slow-machines.md)
 - [The order of rank](order-of-rank.md)
 - [Preemption](preemption.md)
 - [Recovery after a storm](recovery-after-a-storm.md)
@@ -117,6 +118,7 @@ Figures name synthetic reference workloads, which are not in this repository. `w
 - [Safe defaults of a deployment](safe-defaults.md)
 - [Credentials, copies and shared limits](credentials-and-copies.md)
 - [An OpenFlow authority for each domain](openflow-authority.md)
+- [Contradictions in the manual](manual-contradictions.md)
 
 ## Test tools
 
