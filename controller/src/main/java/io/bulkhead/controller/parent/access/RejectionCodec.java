@@ -15,6 +15,9 @@ import java.util.List;
  * the prefix and the suffix that it shares with the one before. A compression library would not give every replica the same bytes.
  */
 final class RejectionCodec {
+    /** In place of the code, which is never 0 in a rejection: all fields but the detail are those of the rejection before. */
+    private static final int REPEATED_FIELDS = 0;
+
     private RejectionCodec() {}
 
     static ByteString encodeRejections(Collection<Outcome> rejections) {
@@ -23,10 +26,16 @@ final class RejectionCodec {
         Outcome previous = Outcome.getDefaultInstance();
         try {
             for (Outcome rejection : rejections) {
-                output.writeUInt32NoTag(rejection.getCodeValue());
-                output.writeUInt64NoTag(rejection.getRevision());
-                writeText(output, previous.getFieldBytes(), rejection.getFieldBytes());
-                writeText(output, previous.getValueBytes(), rejection.getValueBytes());
+                if (rejection.equals(previous.toBuilder()
+                        .setDetailBytes(rejection.getDetailBytes())
+                        .build())) {
+                    output.writeUInt32NoTag(REPEATED_FIELDS);
+                } else {
+                    output.writeUInt32NoTag(rejection.getCodeValue());
+                    output.writeUInt64NoTag(rejection.getRevision());
+                    writeText(output, previous.getFieldBytes(), rejection.getFieldBytes());
+                    writeText(output, previous.getValueBytes(), rejection.getValueBytes());
+                }
                 writeText(output, previous.getDetailBytes(), rejection.getDetailBytes());
                 previous = rejection;
             }
@@ -43,11 +52,16 @@ final class RejectionCodec {
         Outcome previous = Outcome.getDefaultInstance();
         try {
             while (!input.isAtEnd()) {
-                previous = Outcome.newBuilder()
-                        .setCodeValue(input.readUInt32())
-                        .setRevision(input.readUInt64())
-                        .setFieldBytes(readText(input, previous.getFieldBytes()))
-                        .setValueBytes(readText(input, previous.getValueBytes()))
+                Outcome.Builder rejection = previous.toBuilder();
+                int code = input.readUInt32();
+                if (code != REPEATED_FIELDS) {
+                    rejection
+                            .setCodeValue(code)
+                            .setRevision(input.readUInt64())
+                            .setFieldBytes(readText(input, previous.getFieldBytes()))
+                            .setValueBytes(readText(input, previous.getValueBytes()));
+                }
+                previous = rejection
                         .setDetailBytes(readText(input, previous.getDetailBytes()))
                         .build();
                 rejections.add(previous);

@@ -145,6 +145,24 @@ class AccessTablesTest {
     }
 
     @Test
+    void storesOnlyTheDetailOfARejectionThatRepeatsTheOtherFields() {
+        LeaderMessage.Builder builder = LeaderMessage.newBuilder();
+        for (int index = 0; index < 2_000; index++) {
+            builder.getSubmitReplyBuilder()
+                    .addOutcomesBuilder()
+                    .setCode(Outcome.Code.REVISION_MISMATCH)
+                    .setField("revision")
+                    .setValue(index < 1_000 ? "1" : "2")
+                    .setDetail("the flow is at revision " + (1_800_000_000_000_000L + index));
+        }
+
+        createReplyCache().addReply(createCaller(1), builder.build());
+
+        assertThat(countBytes(AccessTable.REPLIES)).isLessThan(2_000 * 8);
+        assertThat(createReplyCache().findReply(createCaller(1))).isEqualTo(builder.build());
+    }
+
+    @Test
     void readsTheRejectionsThatAnEarlierReleaseStored() {
         LeaderMessage.Builder reply = LeaderMessage.newBuilder();
         reply.getSubmitReplyBuilder().addOutcomesBuilder().setCode(Outcome.Code.NOT_FOUND);
