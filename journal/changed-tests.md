@@ -61,9 +61,11 @@ A model-made review, by a model that wrote none of these changes. The verdicts c
 | Test and change | Was the old one wrong? | Is the new one as strict? |
 | --- | --- | --- |
 | `RandomMaintenance.restoreAfter` permits moves if a child is restored with the top group | For that child's flows, yes: no group knows the revision of their later paths. | **No:** it exempted every flow. It now exempts only those that start in a restored child, which must still lose no packet. The failed seed and 51 others pass. |
-| `EndpointChangeTest.deadSwitchIsRemovedWithItsPendingDeletes`: only the removed elements must be unused | With a restored domain, yes: it now counts all others as used. | **No:** the six other cases lost their exact comparison too. |
+| `EndpointChangeTest.deadSwitchIsRemovedWithItsPendingDeletes`: only the removed elements must be unused | With a restored domain, yes: it now counts all others as used. | **No:** the six other cases lost their exact comparison too. All eight compare the whole usage again. |
 | `PreemptionTest`: two tests replace the pin `standbyOfANewFlowDisplacesNothing` | Yes: it contradicted the manual's first rule, the simulator's checker and the lab's judge. | Yes for a flow that forwards, in two cases. The manual changed, and the product did not. |
 | `ScriptedGatewayTest`: an import that meets a conflict deletes no flow | Yes: the revert that it required lost an acknowledged flow. | It guards against that loss. The partial import is **open again**. |
+| `EarlyDeleteTest.deleteOfAFlowThatLeavesItsQuarantinedSourceEndsWithItsHops` is expected to fail | Partly: the fix that it tested showed `deleted` for a flow that still forwarded, and is undone. | **No:** the bug is open again, and the pin omits both cases with a region. A new test forbids the false `deleted`. |
+| `WarmUpPriorityTest` measures from the parent's election | Yes: the election's random 100 to 500 ms exceeded the tolerance of 300 ms. | Yes: the same tolerance, workload and seed. |
 | `EventStreamTest.restartsInterruptedCopyOnAnotherGateway`: a proxy interrupts the copy | Yes: the listener no longer gets a partial copy. | Yes: every flow once and in order, with no reset. The blocked listener has its own test. |
 | `UpgradeIT` resumes the admin token after every release's backup; `TokenTableTest` lists a gateway | Yes: they required the tokens of `config.json` to work after a restore that no gateway vouches for. | Yes, and a new test covers the empty list. |
 | `OvsQueuesIT.taggedFramesNeverEnterLink`: two priority tags; `ControlChannelTest`: `OFPP_ANY` | They required the former drop of a priority tag, and the rejection of `OFPP_TABLE`. | Yes: new tests require that the tag is removed and selects no queue, and that a loop ends. |
@@ -71,8 +73,8 @@ A model-made review, by a model that wrote none of these changes. The verdicts c
 | `OvsDifferentialIT.fullTableIsReportedUntilItIsEnlarged` permits rejected `DeliveryQueueId` entries | They are new, and optional. | Yes for all earlier entries, and none may stay rejected. |
 | `StoredRequestTest`: the children's `Welcome` has the final inventory | Its tiers differ about an endpoint, which now blocks new flows. | Yes: the same assertions. |
 | `InventoryUpdateTest`: one more change | The contract now changes too. | Yes: an exact list. |
-| `CombinedLieTest`, `UnconfirmedChangeTest`, `RandomScenario`, and the pins removed in `ForeignStoreTest`, `FrozenRouteTest` and `LateDomainTest` | No | Stricter: a lower limit, more cases, and a check of latencies. |
-| `BufferCheckTest`, `ChainFixture`, `Cluster`, `LegLossTest`, `RegionAvoidanceTest`, `RegionStatusTest`, `RestoredParentTest`, `ScriptedLiar`, `StoredInventoryTest` | No: code moved, or follows an interface. | Yes: no assertion, seed or limit has changed. |
+| `CombinedLieTest`, `UnconfirmedChangeTest`, `RandomScenario`, and the pins removed in `DetectionTest`, `ForeignStoreTest`, `FrozenRouteTest` and `LateDomainTest` | No | Stricter: a lower limit, more cases, and a check of latencies. |
+| `BufferCheckTest`, `ChainFixture`, `Cluster`, `LegLossTest`, `RegionAvoidanceTest`, `RegionStatusTest`, `RestoredParentTest`, `ScriptedLiar`, `StoredInventoryTest`, `SwitchSetupIT`, `TestReplica` | No: code moved, or follows an interface. | Yes: no assertion, seed or limit has changed. |
 
 It also read three changes from c81166a6 to 0fdca3c7 again.
 
