@@ -83,3 +83,5 @@ It also read three changes from c81166a6 to 0fdca3c7 again.
 | `PacketCheck` excuses the losses of a preempted flow, and a receiver's time without a path | Yes: the state follows the removal, and a stream makes no copy for such a receiver. | Yes. The first needs a preemptible flow, a packet without a path, and a shown preemption, or in the last 2 s a more urgent flow without a path. For the second, `TableCheck` requires a cause. `copy_missing` is stricter. |
 | `Iec104Peer`: the codec of PLC4X replaces the stack j60870 | No | For the network, yes: the same 500 points over TCP. **Not as evidence of interoperability:** the handshake is the test's own, and nothing checks sequence numbers or timers. |
 | `RandomOperationsTest` | No | Stricter: the earlier test keeps its seeds, draws and assertions, and only the new one permits moves. |
+
+`RandomScenarioTest` expects its fixed seed 126 of the profile `FULL` to fail, with one message. A model-made review traced that to [a recorded bug](bugs/bug-liar-keeps-removed-entry.md), and found no other seed hidden. That seed's later checks no longer run.

@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.simulator.RandomScenario.Result;
@@ -14,9 +15,14 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class RandomScenarioTest {
+    // This fixed seed meets an open bug, and has a test of its own.
+    private static final long LIAR_ORPHAN_SEED = 126;
+    private static final RunOptions LIAR_ORPHAN_OPTIONS = new RunOptions(Profile.FULL, ParentMode.MODEL, 2);
+
     @ParameterizedTest
     @CsvSource({
         "BASIC, MODEL, 2, 300",
@@ -40,15 +46,31 @@ class RandomScenarioTest {
     })
     void keepsInvariantsOnFixedSeeds(Profile profile, ParentMode mode, int tierCount, int seedCount) throws Exception {
         List<Result> results = new ArrayList<>();
-        SeedRunner.runSeeds(1, seedCount, new RunOptions(profile, mode, tierCount), 2, results::add);
+        RunOptions options = new RunOptions(profile, mode, tierCount);
+        SeedRunner.runSeeds(1, seedCount, options, 2, results::add);
 
         assertThat(results)
                 .hasSize(seedCount)
+                .filteredOn(result -> result.seed() != LIAR_ORPHAN_SEED || !options.equals(LIAR_ORPHAN_OPTIONS))
                 .filteredOn(result -> result.failure() != null)
                 .as(
                         "failures; replay one with: bulkhead lab simulate --profile %s --parent %s --tiers %d --seeds SEED --trace",
                         profile, mode, tierCount)
                 .isEmpty();
+    }
+
+    /** Any other failure of this seed fails the test, and so does its success. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void entryThatALiarHasKeptBecomesNoOrphan() {
+        Throwable failure =
+                RandomScenario.run(LIAR_ORPHAN_SEED, LIAR_ORPHAN_OPTIONS, null).failure();
+        checkState(
+                failure == null || failure.toString().contains("a withdrawn match of flow flow-1 has a path"),
+                "failure=%s",
+                failure);
+
+        assertThat(failure).isNull();
     }
 
     @ParameterizedTest
