@@ -67,3 +67,19 @@ Single runs of 5c90b1bd on a machine with 32 idle vCPUs (AMD EPYC). The small ne
 | `regions-large` `cut`, with 92 s of waiting | 32 | passes | 5.7 | not recorded | 1,083, 313, 1 |
 
 On 16 cores the controllers use 14.5 before the cut, and the times are those of a cut without a plan. On one machine the lost carrier is no faster than the single run before the cheaper searches, which took 9.4 s.
+
+## The fiber cut on one machine
+
+3e66dc56 alternated with 0.5.0 on that machine, and then ran three times with plans. All nine runs passed the independent checker.
+
+| | 0.5.0, no plans | 3e66dc56, no plans | 3e66dc56, with plans |
+| --- | --- | --- | --- |
+| Reroute p99, ms | 5,007; 4,150; 4,712 | 3,176; 3,809; 3,251 | 471; 394; 434 |
+| False refusals of the lab's judge | 62; 35; 44 | 9; 34; 12 | 163; 0; 0 |
+| Late flows after 2 s | 823; 1,093; 1,087 | 807; 737; 676 | 517; 423; 485 |
+| Late flows after 5 s | 612; 0; 329 | 0 | 0 |
+| Inversions after 10 s (disconnected) | 436 (29); 416 (21); 503 (10) | 504; 525; 447 (0) | 93 (0); 31 (1); 28 (0) |
+| Waiting for the host, s | 21; 6; 29 | 2; 48; 6 | 25; 10; 24 |
+
+Without plans, that is slower than the 2.7 to 3.1 s of [an earlier build](where-the-time-goes.md#version-060-on-one-machine) on another host. No run has shown whether the host is the cause, or the later fixes,
+of which the omission of the parent's pauses from the wait for grants is the likeliest.
