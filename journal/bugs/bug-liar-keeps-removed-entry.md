@@ -14,7 +14,7 @@ A domain that has lost its disks knows only its hops' rates. Such a hop counts a
 
 **What remains.** The entry stays an orphan if other flows keep its route in use, or if every hop's domain has lost its disks and the flow is that slow or starts in a region. It is listed, with an alarm.
 Fixed seed 126 of the profile `FULL` has come to show that: a put changes a flow's match, its successor keeps the route in use, the source has `false_ack`, and both domains return with old disks.
-No bisection has shown why it fails only now. `RandomScenarioTest.entryThatALiarHasKeptBecomesNoOrphan` is expected to fail with it.
+No bisection has shown why it fails only now. `RetiredRouteTest.entryThatALiarHasKeptOnARouteInUseBecomesNoOrphan` scripts the same fault, and is expected to fail.
 
 **Not tried.** An entry whose path versions the log has issued, and whose flow it lacks, was deleted, so a recovery could remove it. But a leader on old disks can raise the counter before the loss is noticed, and the rule would then remove later flows.
 It needs a counter that only a confirmed log advances.
