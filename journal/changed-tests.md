@@ -85,3 +85,14 @@ It also read three changes from c81166a6 to 0fdca3c7 again.
 | `RandomOperationsTest` | No | Stricter: the earlier test keeps its seeds, draws and assertions, and only the new one permits moves. |
 
 `RandomScenarioTest` expects its fixed seed 126 of the profile `FULL` to fail, with one message. A model-made review traced that to [a recorded bug](bugs/bug-liar-keeps-removed-entry.md), and found no other seed hidden. That seed's later checks no longer run.
+
+## Four more changes after c81166a6
+
+A model-made review, by a model that wrote none of these changes. The verdicts come from reading the diffs.
+
+| Test and change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `ConsoleIT`: the browser and its helpers moved to `BrowserTestBase`; three new tests | No | Yes: no assertion or timeout has changed. `findElement` now waits, as accepted above, and no test used its exception to assert an absence. |
+| `IdleCollectorTest` has four other tests | It tested a class that 570bfd1a deleted. The present one, of a9143a56, has the same name and another rule. | Yes for the rule: exact samples, with a burst, slow garbage and a small eden. **It does not run `fillEden`,** which the old test did on a fake pool. That loop now reads the JVM's own pool, and changes no answer. |
+| `LostDecisionsTest`: `isBarred` became `isExcluded` | No | Yes: only names have changed. |
+| `RefusalCheck`: a witness became a counterexample; `checkPreemptions` is new | No | Stricter: it adds `preemption_missed`. The earlier searches count no reservation as free, and keep their budgets. |
