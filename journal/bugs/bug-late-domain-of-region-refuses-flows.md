@@ -24,4 +24,5 @@ The first two rows lack the fifth fix. Without a late group, `cut` and `cut-comp
 
 - **Cost:** a flow that needs a stalling region shows as refused after 1.5 s instead of 1 s. A liar in a region delays a flow that can avoid it by 0.75 s instead of 0.6 s.
 - **Open:** after its grant, an overdue update still yields to any refusal in another of its regions. A region does not say which of its domains was full, so the top group cannot tell whether the update holds anything there.
+  With four refusals a second, a flow that takes 3.6 s otherwise was not installed in 60 s. `LateRegionTest` pins that, and the domains that are [too late for a region](../late-is-not-faulty.md#in-a-region).
 - **Tests:** in `LateDomainTest`, `flowThatNeedsALateDomainOfAnInnerRegionIsInstalled`, `lateHopInARegionCancelsNoOnlyAttempt`, `pauseInARegionShowsNoRefusalOfAFlowThatIsInstalledInTime` and `retryThroughALateRegionOutlastsRefusalsOfOtherFlows`.

@@ -50,6 +50,16 @@ class FailedDetourTest {
         assertThat(fixture.getRecord(critical).getState()).isEqualTo(FlowState.INSTALLED);
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowWhoseDetourIsReportedDownLaterPrecedesLowerPrioritiesWithoutPlans() {
+        installFlows(0, false);
+
+        cutBothLinks(3_000);
+
+        assertThat(fixture.getRecord(critical).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void flowPrecedesLowerPrioritiesWithoutPlans(boolean isGroupMember) {
