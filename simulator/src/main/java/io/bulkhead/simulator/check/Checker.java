@@ -220,6 +220,11 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
                 && !record.getSpec().getPreemptible()) {
             throw new Violation(CONTAINMENT, "flow " + history.flowId + " is preempted, but not preemptible");
         }
+        if (record.getRefusal().getReason() == RefusalReason.ORPHAN) {
+            monitors.values().stream()
+                    .filter(monitor -> monitor.history.equals(history))
+                    .forEach(FlowMonitor::markOrphanPaths);
+        }
         if (!record.getSpec().getDiversityGroup().isEmpty()) {
             FlowRuleChecks.checkGroups(monitors.values(), this::isOfferedAsRegular);
         }

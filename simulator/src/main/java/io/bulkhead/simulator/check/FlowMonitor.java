@@ -332,6 +332,14 @@ final class FlowMonitor {
         return group.isEmpty() || isExempt(walk) ? "" : group;
     }
 
+    void markOrphanPaths() {
+        getWalks().forEach(walk -> getVersion(walk).wasOrphan = true);
+    }
+
+    boolean wasOrphan(Walk walk) {
+        return getVersion(walk).wasOrphan;
+    }
+
     private PathVersion getVersion(Walk walk) {
         return Objects.requireNonNull(versions.get(walk.version()));
     }

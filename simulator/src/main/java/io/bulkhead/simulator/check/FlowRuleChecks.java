@@ -22,9 +22,14 @@ import java.util.function.LongPredicate;
 final class FlowRuleChecks {
     private static final String SRLG_PREFIX = "srlg ";
 
-    private record MemberPath(String flowId, String group, Walk walk, boolean wasShownAsRegular) {
+    private record MemberPath(String flowId, String group, Walk walk, boolean wasShownAsRegular, boolean wasOrphan) {
         MemberPath(FlowMonitor monitor, String group, Walk walk) {
-            this(monitor.history.flowId, group, walk, monitor.history.wasShownAsRegular(walk.version()));
+            this(
+                    monitor.history.flowId,
+                    group,
+                    walk,
+                    monitor.history.wasShownAsRegular(walk.version()),
+                    monitor.wasOrphan(walk));
         }
 
         boolean isRegular(LongPredicate isOfferedAsRegular) {
@@ -36,7 +41,7 @@ final class FlowRuleChecks {
 
     /**
      * At every instant, healthy paths of two members share no link, and no switch but an end switch. They share an SRLG only
-     * if one is provisional. For a version that the operator has not seen, {@code isOfferedAsRegular} tells that.
+     * if one is provisional, and anything else only if the other was an orphan's too. For a version that the operator has not seen, {@code isOfferedAsRegular} tells that.
      */
     static void checkGroups(Collection<FlowMonitor> monitors, LongPredicate isOfferedAsRegular) {
         List<MemberPath> paths = new ArrayList<>();
@@ -79,6 +84,10 @@ final class FlowRuleChecks {
     }
 
     private static boolean shareRisk(MemberPath first, MemberPath second, LongPredicate isOfferedAsRegular) {
+        if ((first.wasOrphan && !second.isRegular(isOfferedAsRegular))
+                || (second.wasOrphan && !first.isRegular(isOfferedAsRegular))) {
+            return false;
+        }
         return Sets.intersection(collectTransitRisks(first.walk), collectTransitRisks(second.walk)).stream()
                 .anyMatch(risk -> !risk.startsWith(SRLG_PREFIX)
                         || (first.isRegular(isOfferedAsRegular) && second.isRegular(isOfferedAsRegular)));

@@ -28,6 +28,9 @@ final class PathVersion {
     int oldestRequestIndex;
     boolean isRemoved;
 
+    /** Its flow was refused for an orphan while the tables had it, so the parent may not know its links. */
+    boolean wasOrphan;
+
     private final Scheduler scheduler;
     private final Fabric fabric;
     private final DecisionClocks clocks;

@@ -60,7 +60,7 @@ public final class Violation extends AssertionError {
         /**
          * Checked at each path change and at quiescence: paths of two members of a diversity group share a link, a
          * switch that is an end of neither, or an SRLG after records have shown both as neither provisional nor
-         * invalid.
+         * invalid. A provisional path may overlap that of an orphan.
          */
         GROUP_DIVERSITY,
         /**
