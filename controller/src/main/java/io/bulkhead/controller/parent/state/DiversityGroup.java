@@ -29,9 +29,9 @@ public final class DiversityGroup {
         return List.copyOf(members);
     }
 
-    /** Returns whether a member other than {@code flow} has a path that is newer than {@code minVersion}. */
-    public boolean hasNewPath(Flow flow, long minVersion) {
-        return collectPaths().stream().anyMatch(path -> path.flow != flow && path.version > minVersion);
+    /** Returns whether a member other than {@code flow} has a path that is not among {@code knownPaths}. */
+    public boolean hasNewPath(Flow flow, List<Path> knownPaths) {
+        return collectPaths().stream().anyMatch(path -> path.flow != flow && !knownPaths.contains(path));
     }
 
     /** Returns the other members' live paths that {@code path} was placed to be disjoint from. */

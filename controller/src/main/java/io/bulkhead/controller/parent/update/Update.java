@@ -7,7 +7,6 @@ import io.bulkhead.controller.parent.allocation.RefusalWatch.Relief;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.NetworkChanges;
 import io.bulkhead.controller.parent.child.Round;
-import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
@@ -106,8 +105,8 @@ final class Update {
     @Nullable
     Restoration restoration;
 
-    /** The {@link Counters#getLastVersion} when the negotiation began. */
-    long lastPathVersion;
+    /** Those of the flow's diversity group when the negotiation began. */
+    List<Path> groupPaths = List.of();
 
     /** A probe must have crossed each new route since this time. */
     long minProofNs;
