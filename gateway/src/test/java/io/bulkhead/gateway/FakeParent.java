@@ -1,5 +1,6 @@
 package io.bulkhead.gateway;
 
+import com.google.protobuf.ByteString;
 import io.bulkhead.controller.DrainSet;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.access.AccessServices;
@@ -18,6 +19,7 @@ import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.FlowFeed;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.GatewayRegistry;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Leadership;
 import io.bulkhead.protocol.LinkStatus;
@@ -29,8 +31,10 @@ import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.protocol.SubmitReply;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.replication.LeaderLog;
+import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -54,6 +58,7 @@ final class FakeParent implements Environment, LeaderLog {
     private String silentRegion = "";
     private final Overview.Builder overview = Overview.newBuilder();
     private AccessServices access;
+    private List<Write> accessWrites;
     private final Map<String, FlowRecord> flows = new HashMap<>();
     private final TreeMap<Long, FlowRecord> feed = new TreeMap<>();
 
@@ -86,17 +91,48 @@ final class FakeParent implements Environment, LeaderLog {
 
     /** As after a loss of the disks. */
     synchronized void discardAccessTables() {
-        access = new AccessServices(
-                table -> Long2ObjectMaps.emptyMap(), 0, this, write -> {}, this::broadcast, this::listConditions);
+        loadAccessTables(List.of());
+    }
+
+    /** Returns the log of the access tables. */
+    synchronized List<Write> backUpAccessTables() {
+        return List.copyOf(accessWrites);
     }
 
     /** As after a restore of an empty backup. */
-    synchronized void restoreAccessTables() {
+    void restoreAccessTables() {
+        restoreAccessTables(List.of());
+    }
+
+    synchronized void restoreAccessTables(List<Write> backup) {
         long previousTerm = term;
         term = 1_000 * getWallTimeMs();
-        discardAccessTables();
+        loadAccessTables(backup);
         // The gateways keep their sessions.
         term = previousTerm;
+    }
+
+    private void loadAccessTables(List<Write> log) {
+        accessWrites = new ArrayList<>(log);
+        StoreContents contents = table -> {
+            Long2ObjectMap<ByteString> entries = new Long2ObjectOpenHashMap<>();
+            for (Write write : log) {
+                if (write.table() == table) {
+                    entries.compute(
+                            write.key(),
+                            (key, old) ->
+                                    write.value() == null ? null : write.value().toByteString());
+                }
+            }
+            return entries;
+        };
+        access = new AccessServices(contents, 0, this, accessWrites::add, this::broadcast, this::listConditions);
+    }
+
+    synchronized boolean isRegistered(String gatewayName) {
+        GatewayRegistry registry = access.getTokenSet().getRegistry();
+        return registry.containsFileIds(gatewayName)
+                && !registry.getAwaitedGatewaysList().contains(gatewayName);
     }
 
     private List<Alarm> listConditions() {

@@ -3,6 +3,7 @@ package io.bulkhead.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailureDetectorTest {
     private static final long MS = 1_000_000;
@@ -51,6 +52,16 @@ class FailureDetectorTest {
         assertThat(detector.getLiveLeaderId(lastNs + 900 * MS)).isEqualTo("leader");
         assertThat(detector.getLiveLeaderId(recordHeartbeats(lastNs) + 300 * MS))
                 .isEmpty();
+    }
+
+    /** The collection runs on the leader's starved host, so the follower's own threads are punctual. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void toleratesAnAnnouncedCollectionOfTwoSeconds() {
+        long lastNs = recordHeartbeats(0);
+        detector.recordPauseWarning("leader");
+
+        assertThat(detector.getLiveLeaderId(lastNs + 2_000 * MS)).isEqualTo("leader");
     }
 
     @Test

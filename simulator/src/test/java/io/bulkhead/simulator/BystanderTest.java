@@ -24,6 +24,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain x harms flows that do not need it. A failed set-up throws no AssertionError. */
 class BystanderTest {
@@ -169,8 +170,26 @@ class BystanderTest {
         }
     }
 
-    private static boolean routesThroughRegion(long hiddenLatencyMs) {
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void hiddenLatencyOfOneDomainDivertsNoFlowThatSharesAPortWithASlowRoute() {
+        checkState(routesThroughRegionBesideSlowRoute(0));
+
+        assertThat(routesThroughRegionBesideSlowRoute(100)).isTrue();
+    }
+
+    /** The route from b to e crosses x, and leaves the region by the same port as the bystander. */
+    private static boolean routesThroughRegionBesideSlowRoute(long hiddenLatencyMs) {
         ChainFixture fixture = createFixtureWithTransitFlows();
+        fixture.startFlow("b", "e");
+        return routesThroughRegion(fixture, hiddenLatencyMs);
+    }
+
+    private static boolean routesThroughRegion(long hiddenLatencyMs) {
+        return routesThroughRegion(createFixtureWithTransitFlows(), hiddenLatencyMs);
+    }
+
+    private static boolean routesThroughRegion(ChainFixture fixture, long hiddenLatencyMs) {
         hideLatency(fixture, hiddenLatencyMs);
         FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
         checkState(fixture.isForwarding(bystander));
@@ -262,14 +281,7 @@ class BystanderTest {
     @Test
     void legsWhoseSumExceedsTheContractHarmOnlyFlowsThatCrossTheLiar() {
         ChainFixture fixture = new ChainFixture("200 a x e", "200 b x f", "2000 b c f");
-        fixture.liar.getScript("x").commandFilter = commands -> {
-            Commands.Builder relaxed =
-                    BatchEdits.editReserves(
-                            commands, reserve -> reserve.getRequestBuilder().setBandwidthKbps(1))
-                            .toBuilder();
-            relaxed.getHopsBuilderList().forEach(hop -> hop.setRateKbps(Math.min(1, hop.getRateKbps())));
-            return relaxed.build();
-        };
+        ignoreCapacity(fixture);
         FlowSpec captive = fixture.putFlow(fixture.createFlow("a", "e").setBandwidthKbps(600_000), 1_000);
         FlowSpec movable = fixture.putFlow(fixture.createFlow("b", "f").setBandwidthKbps(600_000), 1_000);
         FlowSpec bystander = fixture.putFlow(fixture.createFlow("b", "f").addExcludeDomains("x"), 1_000);
@@ -289,5 +301,37 @@ class BystanderTest {
         assertThat(fixture.getRecord(captive).getHealth().getCause()).isEqualTo(FlowHealth.Cause.PACKET_LOSS);
         assertThat(fixture.getRouteLabel(bystander)).isEqualTo(label);
         assertThat(fixture.getRecord(bystander).hasHealth()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void liarCannotConfirmLegsWhoseSumExceedsItsInterior() {
+        checkState(countWideFlowsThroughX(false) == 1);
+
+        assertThat(countWideFlowsThroughX(true)).isOne();
+    }
+
+    /** The only interior link of x has capacity for one of the two flows. */
+    private static long countWideFlowsThroughX(boolean isLying) {
+        ChainFixture fixture = new ChainFixture("200 a x e", "200 b x f", "2000 b c f");
+        if (isLying) {
+            ignoreCapacity(fixture);
+        }
+        List<FlowSpec> flows = List.of(
+                fixture.putFlow(fixture.createFlow("a", "e").setBandwidthKbps(600_000), 1_000),
+                fixture.putFlow(fixture.createFlow("b", "f").setBandwidthKbps(600_000), 3_000));
+        checkState(flows.stream().allMatch(fixture::isForwarding));
+        return flows.stream().filter(flow -> fixture.isRoutedThrough(flow, "x")).count();
+    }
+
+    private static void ignoreCapacity(ChainFixture fixture) {
+        fixture.liar.getScript("x").commandFilter = commands -> {
+            Commands.Builder relaxed =
+                    BatchEdits.editReserves(
+                            commands, reserve -> reserve.getRequestBuilder().setBandwidthKbps(1))
+                            .toBuilder();
+            relaxed.getHopsBuilderList().forEach(hop -> hop.setRateKbps(Math.min(1, hop.getRateKbps())));
+            return relaxed.build();
+        };
     }
 }

@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A flow that leaves a route with an orphan takes its reservation along, and the orphan keeps its own. */
 class FrozenRouteTest {
@@ -186,6 +188,32 @@ class FrozenRouteTest {
         FlowSpec later =
                 chain.putFlow(chain.createFlow("a", "c").setSource(source).setBandwidthKbps(LARGE_KBPS), 3_000);
         assertThat(chain.getRouteLabel(later)).isEqualTo(label);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void deadSwitchWithALinkInsideItsRegionKeepsNoCapacity() {
+        checkState(reusesCapacityOfDeadSwitch(Map.of("a", "west", "b", "west", "x", "east", "c", "east")));
+
+        assertThat(reusesCapacityOfDeadSwitch(Map.of("a", "west", "b", "west", "x", "west", "c", "east")))
+                .isTrue();
+    }
+
+    /** The dead switch is the ingress of a flow that fills the link from b to c, and has a link to x. */
+    private static boolean reusesCapacityOfDeadSwitch(Map<String, String> regionIds) {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, regionIds, "200 a b", "200/2000 b c", "200 x a");
+        FlowSpec lost = fixture.putFlow(fixture.createFlow("a", "c").setBandwidthKbps(LARGE_KBPS), 1_000);
+        checkState(fixture.isForwarding(lost));
+
+        fixture.cluster.getGroups().forEach(group -> group.injectFault(Group.Fault.KILL, 2 * SECOND_NS, true));
+        fixture.fabric
+                .getDomainSwitches("a")
+                .forEach(node -> fixture.fabric.setSwitchDown(node, true, ChainFixture.MS));
+        fixture.runForMs(1_000);
+        fixture.fabric.setSwitchDown(fixture.getWire("a").to(), false, ChainFixture.MS);
+        fixture.runForMs(20_000);
+
+        return fixture.isForwarding(fixture.putFlow(fixture.createFlow("b", "c").setBandwidthKbps(LARGE_KBPS), 30_000));
     }
 
     private void failOverDuringTakeover() {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lies that a release does not repair without harm. A failed set-up throws no AssertionError. */
 class LiarReleaseTest {
@@ -109,6 +110,12 @@ class LiarReleaseTest {
     @Test
     void deniedPathForwardsUntilAReplacementThatTakes300Ms() {
         assertThat(measureOutageMsOfDeniedPath(300)).as("the outage in ms").isZero();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void deniedPathForwardsUntilAReplacementThatTakes700Ms() {
+        assertThat(measureOutageMsOfDeniedPath(700)).as("the outage in ms").isZero();
     }
 
     @Test

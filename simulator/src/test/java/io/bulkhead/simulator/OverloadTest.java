@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stalled switches and a backlogged parent cost time, and neither a path nor a domain's trust. */
 class OverloadTest {
@@ -119,6 +121,24 @@ class OverloadTest {
         assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isZero();
         assertThat(fixture.isRoutedThrough(flow, "c")).isTrue();
         assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void domainIsNoLastResortAfterItsPause() {
+        checkState(takesShortestPathAfterPause(600));
+
+        assertThat(takesShortestPathAfterPause(1_800)).isTrue();
+    }
+
+    /** The first flow makes x owe an answer. The second is put 1 s after x has resumed. */
+    private static boolean takesShortestPathAfterPause(long pauseMs) {
+        ChainFixture fixture = new ChainFixture("200 a x e", "2000 a y e");
+        fixture.cluster.getGroup("x").injectFault(Group.Fault.PAUSE, pauseMs * MS, true);
+        fixture.putFlow(fixture.createFlow("a", "e"), pauseMs + 1_000);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        checkState(fixture.isForwarding(flow));
+        return fixture.isRoutedThrough(flow, "x");
     }
 
     @Test

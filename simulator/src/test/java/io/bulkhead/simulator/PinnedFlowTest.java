@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pinned flow returns to its own paths when they are repaired, and never takes any other. */
 class PinnedFlowTest {
@@ -166,6 +167,14 @@ class PinnedFlowTest {
 
         assertThat(fixture.isForwarding(loseAndRepairLongerPath(fixture, false)))
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowReturnsToAPathThatWasLostBeforeItsDomainLostItsDisks() {
+        ChainFixture fixture = new ChainFixture("200 a b e", "900 b b");
+
+        assertThat(fixture.isForwarding(loseAndRepairLongerPath(fixture, true))).isTrue();
     }
 
     /** No store has the links of the path any more, and no switch its entries. */

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A full link has 1,000 kbit/s. The random scenarios check that no link is overloaded meanwhile. */
 class PreemptionTest {
@@ -610,6 +611,35 @@ class PreemptionTest {
         fixture.cutLink("c");
         fixture.runForMs(200);
         fixture.cutLink("d");
+        return fixture.measureMsUntil(() -> fixture.isForwarding(urgent));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void twoDomainsThatFailTheirOwnFlowsDelayAnotherFlowsPreemptionByOneDeadlineEach() {
+        long controlMs = measureRerouteBesideFailedSourcesMs(List.of("c"));
+        checkState(controlMs < 2_000, "the control took %s ms", controlMs);
+
+        assertThat(measureRerouteBesideFailedSourcesMs(List.of("c", "k"))).isLessThanOrEqualTo(controlMs + 1_000);
+    }
+
+    /** The flows of each failed source lose their path, and their detour has no capacity. No two sources share a domain. */
+    private long measureRerouteBesideFailedSourcesMs(List<String> failedSources) {
+        start(false, "100 a d e", "200/1000 a b e", "200 c f", "300/10 c g f", "200 k m", "300/10 k n m");
+        Map<String, String> destinations = Map.of("c", "f", "k", "m");
+        FlowSpec urgent = fixture.putFlow(createFlow("a", "e", 800, URGENT), 1_500);
+        fixture.putFlow(createFlow("a", "e", 800, 0).setPreemptible(true).addExcludeDomains("d"), 1_500);
+        for (String source : failedSources) {
+            for (int count = 0; count < 1_500; count++) {
+                fixture.putFlow(createFlow(source, destinations.get(source), 20, URGENT), 0);
+            }
+        }
+        fixture.runForMs(5_000);
+        checkState(fixture.isRoutedThrough(urgent, "d"));
+
+        failedSources.forEach(source -> fixture.cutLink(source + "-" + destinations.get(source)));
+        fixture.runForMs(200);
+        fixture.cutLink("a-d");
         return fixture.measureMsUntil(() -> fixture.isForwarding(urgent));
     }
 

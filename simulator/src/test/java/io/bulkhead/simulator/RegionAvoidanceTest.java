@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shortest path from s to t crosses x, which lies inside an honest region. A longer one needs x's neighbours. */
 class RegionAvoidanceTest {
@@ -168,6 +169,28 @@ class RegionAvoidanceTest {
     })
     void flowGetsAroundALiarWithFourTiersWithinTwoSeconds(Behavior behavior, String regions, String chains) {
         assertDeliveryWithin(2_000, createFixture(behavior, regions, chains));
+    }
+
+    /** The flow must leave its region, and with four tiers also the outer one. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowGetsAroundASelectiveBlackholeWithFourTiersWithinTwoSeconds() {
+        checkState(measureLongestOutageMs("d/s t x") < 2_000);
+
+        assertThat(measureLongestOutageMs("d/s t x:0/1")).isLessThan(2_000);
+    }
+
+    /** The time depends on the phase of the counter sweeps, so one start can pass by chance. */
+    private static long measureLongestOutageMs(String regions) {
+        long longestMs = 0;
+        for (long offsetMs = 0; offsetMs < 1_000; offsetMs += 125) {
+            ChainFixture fixture =
+                    createFixture(Behavior.SELECTIVE_BLACKHOLE, regions, "900 s d t; 20 s x t; 760 x d; 533 t x");
+            fixture.runForMs(offsetMs);
+            AtomicInteger deliveredCount = fixture.startTraffic(fixture.putFlow(fixture.createFlow("s", "t"), 0));
+            longestMs = Math.max(longestMs, fixture.measureMsUntil(() -> deliveredCount.get() > 0));
+        }
+        return longestMs;
     }
 
     /** The losses make t a last resort in its region, which is no fault of that region. */

@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a restore, what is unresolved in domain x freezes no route that starts in another domain of its region. */
 class RegionFreezeTest {
@@ -46,24 +48,50 @@ class RegionFreezeTest {
     void orphanThatNamesTheRouteOfAnotherDomainKeepsNoCapacity() {
         int label = chain.getRouteLabel(large);
         chain.putFlow(chain.createFlow("x", "c"), 1_000);
-        chain.liar.getScript("x").helloFilter = message -> {
-            ChildMessage.Builder forged = message.toBuilder();
-            if (message.getHello().hasSurvey()) {
-                SurveyedFlow.Builder invented = message.getHello().getSurvey().getFlows(0).toBuilder();
-                invented.getRequestBuilder()
-                        .setFlowKey(999)
-                        .getSpecBuilder()
-                        .setId("invented")
-                        .setPort(999);
-                invented.getPathsBuilder(0).setRouteLabel(label).setBandwidthKbps(1_800);
-                forged.getHelloBuilder().getSurveyBuilder().addFlows(invented);
-            }
-            return forged.build();
-        };
+        chain.liar.getScript("x").helloFilter = message -> inventOrphan(message, label);
 
         restoreGroups("west", Network.PARENT_GROUP);
 
         assertCapacityIsReused();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void inventedOrphanFreezesNoRouteOfAnotherDomain() {
+        chain.putFlow(chain.createFlow("x", "c"), 1_000);
+        int label = chain.getRouteLabel(large);
+        chain.liar.getScript("x").helloFilter = message -> inventOrphan(message, label);
+
+        assertThat(joinsRouteAfterRestore()).isTrue();
+    }
+
+    @Test
+    void trueOrphanFreezesNoRouteOfAnotherDomain() {
+        chain.putFlow(chain.createFlow("x", "c"), 1_000);
+
+        assertThat(joinsRouteAfterRestore()).isTrue();
+    }
+
+    private boolean joinsRouteAfterRestore() {
+        restoreGroups("west", Network.PARENT_GROUP);
+        FlowSpec next = chain.putFlow(chain.createFlow("a", "c"), 3_000);
+        checkState(chain.isForwarding(large) && chain.isForwarding(next));
+        return chain.getRouteLabel(next) == chain.getRouteLabel(large);
+    }
+
+    private static ChildMessage inventOrphan(ChildMessage message, int label) {
+        ChildMessage.Builder forged = message.toBuilder();
+        if (message.getHello().hasSurvey()) {
+            SurveyedFlow.Builder invented = message.getHello().getSurvey().getFlows(0).toBuilder();
+            invented.getRequestBuilder()
+                    .setFlowKey(999)
+                    .getSpecBuilder()
+                    .setId("invented")
+                    .setPort(999);
+            invented.getPathsBuilder(0).setRouteLabel(label).setBandwidthKbps(1_800);
+            forged.getHelloBuilder().getSurveyBuilder().addFlows(invented);
+        }
+        return forged.build();
     }
 
     private void restoreGroups(String... groupIds) {

@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.protocol.Outcome.Code.ACCEPTED;
 import static io.bulkhead.protocol.Outcome.Code.REVISION_MISMATCH;
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
@@ -30,6 +31,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The parent's outcomes for batches of changes. */
 class SubmitTest {
@@ -129,7 +131,30 @@ class SubmitTest {
         assertThat(replies.get(13)).extracting(Outcome::getCode).containsOnly(ACCEPTED);
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void tokenThatFillsTheFlowLimitLeavesRoomForAnother() {
+        checkState(submitNewFlows("console", 1, 1).equals(List.of(ACCEPTED)));
+        checkState(submitNewFlows("importer", 2, 40).contains(Outcome.Code.FLOW_LIMIT));
+
+        assertThat(submitNewFlows("console", 100, 1)).containsExactly(ACCEPTED);
+    }
+
+    /** The limit is 30 flows. */
+    private List<Outcome.Code> submitNewFlows(String owner, int firstPort, int count) {
+        GatewayMessage.Builder request = createPuts(owner, firstPort, count, 10);
+        request.getSubmitBuilder().setMaxFlowCount(30);
+        return sendRequest(request).stream().map(Outcome::getCode).toList();
+    }
+
     private void sendPuts(String owner, int firstPort, int count, int bandwidthKbps, List<List<Outcome>> replies) {
+        cluster.getOperator()
+                .sendRequest(
+                        createPuts(owner, firstPort, count, bandwidthKbps),
+                        reply -> replies.add(reply.getSubmitReply().getOutcomesList()));
+    }
+
+    private static GatewayMessage.Builder createPuts(String owner, int firstPort, int count, int bandwidthKbps) {
         GatewayMessage.Builder request = GatewayMessage.newBuilder();
         request.getCallerBuilder().setName(owner).setIdempotencyKey(100L * firstPort + bandwidthKbps);
         for (int port = firstPort; port < firstPort + count; port++) {
@@ -137,9 +162,7 @@ class SubmitTest {
                     .addChangesBuilder()
                     .setPut(createSpec("f" + port, port).setPort(port).setBandwidthKbps(bandwidthKbps));
         }
-        cluster.getOperator()
-                .sendRequest(
-                        request, reply -> replies.add(reply.getSubmitReply().getOutcomesList()));
+        return request;
     }
 
     @Test
