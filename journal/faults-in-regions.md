@@ -61,6 +61,9 @@ A new sweep of the same kind, with seven behaviors, had these results on its fir
 On 1,000 networks that were not used for the fixes, 3 flows take over 2 s with four tiers, two of them 6 and 11 s, all beside a selective blackhole. With three tiers one takes 2.2 s.
 We also built domain names for the routes that an outer region inherits, so that it could locate a loss between inner regions. The sweep passed without them, so they were dropped unmeasured.
 
+A later sweep of 1,000 networks had only that behavior. In 8 of them the flow took over 2 s, and with the outer regions left out under 0.8 s. The time depends on the flow's start:
+three more starts in each of the 8 took from 1.4 to 35 s, and one flow delivered nothing in 60 s. In the five slowest networks the flow has both ends in the liar's region, and must leave the outer region too.
+
 ## The blackhole at full size
 
 One run of `wolders` `blackhole` on a very busy host had ended with 75,605 `flow_missing`. Its evidence is gone. `check-run` reports that for each flow that the final listing lacks,

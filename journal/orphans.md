@@ -65,5 +65,5 @@ The second row at first removed the other flow, which was a guess again: it can 
 - A deleted flow returns with an old log if its source has lost [the record of the delete](withheld-flows.md) too.
 - A frozen route keeps the capacity of logged paths that no survey has confirmed, so a disconnected switch costs capacity until it is removed. A [dead one](bugs/bug-dead-switch-freezes-routes.md) costs less. [Confirmed paths](bugs/bug-frozen-route-reserves-twice.md) take theirs along.
 - If the parent and the domain both return with old disks, and no backup is restored, a lost change of a local flow's latency bound is undone. [After a restore](bugs/bug-restore-undoes-local-modification.md) its new path is an orphan.
-- A label collision is tested only with a forged survey. One that a failure hits within the move can take the orphan's path.
+- A label collision is tested only with rewritten messages. If the new route fails while the orphan's switches are unread, the orphan loses its path once they are read (`LabelCollisionTest`).
 - A pinned flow cannot regain a path that was lost before its domain lost its disks: no store has the links, and no switch the entries.

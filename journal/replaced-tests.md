@@ -29,6 +29,8 @@ All six proofs hold. Each limit is in [Security](../docs/security.md#limits), th
 | `backlogFailsNoNewRoute` | `backlogOnlyDelaysANewFlow` | Agreed. |
 | `flowReturnsToAPathThatWasLostBeforeItsDomainLostItsDisks` | `flowWhosePathWasLostBeforeItsDomainLostItsDisksWaitsForAnOperator` | Agreed; the limit is in [Operations](../docs/flows.md#pinned-flows). |
 
+The pins of the denied path, the sum of legs, the shared port and the pinned flow are back beside their replacements, since the known issues list those cases.
+
 ## Restored
 
 - `FalseRefusalTest.memberThatNeedsABlackholeDoesNotBlockItsGroup` was deleted in 6332aa99 without a reason. It passes unchanged.

@@ -12,6 +12,6 @@ Partly fixed.
 - **Cost:** one new field in the log. A region that hides latency everywhere attracts new flows at each port until an audit has found a slow route there. Only flows that cross it are harmed.
 - **Tests:** `BystanderTest.hiddenLatencyOfOneDomainDivertsNoFlowFromItsRegion` and `newLeaderAvoidsOnlyTheSlowPortsOfASuspectRegion`.
 
-**A limit.** A flow that shares a port with a slow route is diverted. Its pinned test has been [replaced](../replaced-tests.md).
+**A limit.** A flow that shares a port with a slow route is diverted. `BystanderTest` pins that, beside a [test of what holds](../replaced-tests.md).
 Contingency plans, and a region's legs through a nested region, still avoid the whole suspect. Avoiding only pairs of ports would leave a lying region one trial for each pair.
 A region cannot measure its part alone, since both neighbours of the slow domain can be outside it.
