@@ -9,7 +9,7 @@ are short, and no time below is a measurement of the product. It found no lost r
 | --- | --- |
 | A gateway accepted a token that the provider had issued to another client: `aud` named both, and `azp` the other. | Fixed in d75d2fcc; it now gets 401. |
 | The description `a;=1+1` was exported unescaped, and is a formula in a spreadsheet that splits at `;`. | Fixed in d75d2fcc; it is now escaped. |
-| `site recover` prints "'force-recovery' ... exited with 1" if the replacements recover by themselves at that moment. It then succeeds. | Open; only the message misleads. Seen in one of two runs. |
+| `site recover` prints "'force-recovery' ... exited with 1" if the replacements recover by themselves at that moment. It then succeeds. | Seen in one of two runs. `force-recovery` now exits with 0 on a replica that has recovered. |
 
 ## What was checked
 

@@ -15,4 +15,4 @@ A domain whose store has legs of another key drops them, and adopts its switches
 
 **Rejected, by reasoning.** Translating the parent's records to the new numbers would not help: the misdelivery begins when the new domain rewrites a switch, with or without a restore.
 
-**Open.** A domain that starts without its backup has other leg IDs, so the parent fails the routes that enter it.
+A domain that starts without its backup has other leg IDs, which [had the routes that enter it failed](bug-new-leg-key-interrupts-transit.md).

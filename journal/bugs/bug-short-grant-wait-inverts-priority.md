@@ -16,4 +16,4 @@
 
 **Tests.** `GrantWaitTest` failed before, in each case. The simulator did not show the case of an earlier pause, so the test has slow control links, which reach the same formula.
 
-**What remains.** An urgent flow that needs longer than the wait, for example behind a paused domain, can still lose the link. That deadline keeps a liar from delaying other flows.
+**What remains.** An urgent flow that needs longer than the wait, for example behind a paused domain, can still lose the link. That deadline keeps a liar from delaying other flows. `RetryOrderTest.disconnectedFlowThatNeedsTwoLateRoundsPrecedesAStandby` is expected to fail.

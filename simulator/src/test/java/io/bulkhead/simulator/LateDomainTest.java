@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transit domain x is honest and late. That costs time, but neither the flows that need it their update, nor x its trust. */
 class LateDomainTest {
@@ -266,6 +268,25 @@ class LateDomainTest {
 
         assertThat(reasons).isEmpty();
         assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowThatNeedsVeryLateSwitchesIsInstalled() {
+        checkState(isInstalledThroughLateSwitches(500));
+
+        assertThat(isInstalledThroughLateSwitches(1_200)).isTrue();
+    }
+
+    /** A switch of x answers its controller after two such delays. */
+    private static boolean isInstalledThroughLateSwitches(long delayMs) {
+        ChainFixture fixture = new ChainFixture("100 a b e", "900 a x e", "2000 p q r");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+        fixture.fabric.getDomainSwitches("x").forEach(node -> node.getHost().setMessageDelay(delayMs * MS));
+        fixture.runForMs(5_000);
+        fixture.cutLink("a-b");
+        fixture.runForMs(20_000);
+        return fixture.isForwarding(flow);
     }
 
     /** A first probe waits at every switch of its route. */

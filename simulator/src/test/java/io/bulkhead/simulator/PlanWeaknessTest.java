@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Domain x harms a flow that has no path in it, by way of a contingency plan. Each test first runs without the lie. */
 class PlanWeaknessTest {
@@ -67,9 +68,7 @@ class PlanWeaknessTest {
         ChainFixture fixture = createFixture(1, "200 x f", "400 x c f", "200 a e", "400 a b e");
         IntStream.range(0, 10).forEach(index -> fixture.putFlow(createFlow(fixture, "x", "f"), 0));
         if (isLying) {
-            Report.Builder report = Report.newBuilder();
-            report.getInteriorRisksBuilder().addRisksBuilder().setId(1).setFlowCount(1_000);
-            fixture.repeatTask(500, () -> fixture.liar.getScript("x").sendReport(report.clone()));
+            reportFalseInteriorRisk(fixture);
         }
         fixture.putFlow(createFlow(fixture, "a", "e"), 30_000);
 
@@ -77,6 +76,36 @@ class PlanWeaknessTest {
         fixture.runForMs(500);
 
         return fixture.getParentMetric("bulkhead_plan_commits_total");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void falseInteriorRisksTakeNoBudgetOfOtherInteriorRisks() {
+        checkState(countPlannedReroutesAroundInteriorLink(false) == BYSTANDER_COUNT);
+
+        assertThat(countPlannedReroutesAroundInteriorLink(true)).isEqualTo(BYSTANDER_COUNT);
+    }
+
+    /** The bystanders cross three links, and the flows from x one, so two entries for each flow cover every real risk. */
+    private static long countPlannedReroutesAroundInteriorLink(boolean isLying) {
+        ChainFixture fixture = createFixture(2, "200 x f", "400 x c f", "200 a b e", "400 a d e");
+        IntStream.range(0, BYSTANDER_COUNT + 2).forEach(index -> fixture.putFlow(createFlow(fixture, "x", "f"), 0));
+        if (isLying) {
+            reportFalseInteriorRisk(fixture);
+        }
+        IntStream.range(0, BYSTANDER_COUNT).forEach(index -> fixture.putFlow(createFlow(fixture, "a", "e"), 0));
+        fixture.runForMs(30_000);
+
+        fixture.cutLink("b");
+        fixture.runForMs(500);
+
+        return fixture.getParentMetric("bulkhead_plan_commits_total");
+    }
+
+    private static void reportFalseInteriorRisk(ChainFixture fixture) {
+        Report.Builder report = Report.newBuilder();
+        report.getInteriorRisksBuilder().addRisksBuilder().setId(1).setFlowCount(1_000);
+        fixture.repeatTask(500, () -> fixture.liar.getScript("x").sendReport(report.clone()));
     }
 
     @Test

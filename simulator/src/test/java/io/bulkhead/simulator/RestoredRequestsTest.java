@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that were deleted, renamed or changed after the top group's backup. */
 class RestoredRequestsTest {
@@ -357,6 +359,30 @@ class RestoredRequestsTest {
         assertThat(replies.get(0).getSubmitReply().getOutcomesList())
                 .map(outcome -> outcome.toString().contains("already has 8 members"))
                 .containsExactly(false, true, false, true);
+    }
+
+    /** The control's later request has another bandwidth, which its entry shows. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void laterLatencyBoundOfALocalFlowIsAnOrphanAfterEveryGroupHasOldDisks() {
+        checkState(countOrphansAfterOldDisks(true) == 1);
+
+        assertThat(countOrphansAfterOldDisks(false)).isOne();
+    }
+
+    private int countOrphansAfterOldDisks(boolean changesBandwidth) {
+        start(false);
+        FlowSpec stored = chain.putFlow(chain.createFlow("a", "a"), 500);
+        chain.cluster.getGroups().forEach(Group::saveBackup);
+        chain.putFlow(stored.toBuilder().setBandwidthKbps(900), 500);
+        if (!changesBandwidth) {
+            chain.putFlow(stored.toBuilder().setMaxLatencyUs(1_000), 500);
+        }
+
+        chain.cluster.getGroups().forEach(group -> group.loseDisks(true, SECOND_NS));
+        chain.runForMs(15_000);
+
+        return new OrphanClient(chain).listOrphans().size();
     }
 
     private void start(boolean hasRegions) {

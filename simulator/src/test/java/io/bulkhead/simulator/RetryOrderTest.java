@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * After the cut of a duct, an urgent flow from u and the standby of a flow of priority 1 both need the link h-z, which has room for one.
- * A third flow has it first, and releases it. A failed set-up throws no AssertionError.
+ * After the cut of a duct, an urgent flow and the standby of a flow of priority 1 both need the link h-z, which has room for one.
+ * A failed set-up throws no AssertionError.
  */
 class RetryOrderTest {
     private static final int FLOW_KBPS = 1_000;
@@ -56,6 +56,19 @@ class RetryOrderTest {
         assertDisconnectedFlowPrecedesStandby(true);
     }
 
+    @Test
+    void disconnectedFlowThatNeedsTwoRoundsPrecedesAStandby() {
+        assertSecondRoundPrecedesStandby(DELAY_MS);
+    }
+
+    /** A round takes 1.6 s, and the standby waits for 1 s. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void disconnectedFlowThatNeedsTwoLateRoundsPrecedesAStandby() {
+        assertSecondRoundPrecedesStandby(800);
+    }
+
+    /** A third flow has h-z until its delete. */
     private void assertStandbyGetsFreedCapacity(long delayMs) {
         builder.addLink(urgentSource, destination, 100, FLOW_KBPS, List.of());
         startNetwork();
@@ -73,10 +86,8 @@ class RetryOrderTest {
 
     /** A flow of priority 7 from w holds h-z for one round, until w answers that its interior link is too narrow. */
     private void assertDisconnectedFlowPrecedesStandby(boolean hasHold) {
-        List<Switch> narrowDomain = builder.addDomain("w", 2);
-        builder.addLink(narrowDomain.get(0), narrowDomain.get(1), 100, FLOW_KBPS / 2, List.of());
+        List<Switch> narrowDomain = addNarrowDomain();
         builder.addLink(narrowDomain.get(1), hub, 500, WIDE_KBPS, List.of());
-        addDuctLink(narrowDomain.get(0));
         startNetwork();
         if (hasHold) {
             fixture.installFlow(createFlow(2, "w", 7).build());
@@ -88,6 +99,30 @@ class RetryOrderTest {
         cutDuct(DELAY_MS);
 
         assertGotTheLink(urgent);
+    }
+
+    /** The urgent flow starts in w, and first tries a shorter detour over its interior link, which is too narrow. */
+    private void assertSecondRoundPrecedesStandby(long delayMs) {
+        List<Switch> narrowDomain = addNarrowDomain();
+        // This link exceeds the flow's latency bound. Without it, w's cuts would steer the first search to h-z.
+        builder.addLink(narrowDomain.get(0), narrowDomain.get(1), 60_000, WIDE_KBPS, List.of());
+        builder.addLink(narrowDomain.get(0), hub, 500, WIDE_KBPS, List.of());
+        builder.addLink(narrowDomain.get(1), destination, 300, WIDE_KBPS, List.of());
+        startNetwork();
+        FlowSpec urgent = createFlow(3, "w", 7).build();
+        List.of(urgent, lessUrgent).forEach(fixture::installFlow);
+        fixture.simulation.cluster().getGroup("w").setMessageDelay(delayMs * MS);
+
+        cutDuct(0);
+
+        assertGotTheLink(urgent);
+    }
+
+    private List<Switch> addNarrowDomain() {
+        List<Switch> switches = builder.addDomain("w", 2);
+        builder.addLink(switches.get(0), switches.get(1), 100, FLOW_KBPS / 2, List.of());
+        addDuctLink(switches.get(0));
+        return switches;
     }
 
     private void startNetwork() {
@@ -108,7 +143,7 @@ class RetryOrderTest {
     private void cutDuct(long urgentSourceDelayMs) {
         fixture.simulation.cluster().getGroup("u").setMessageDelay(urgentSourceDelayMs * MS);
         ductLinks.forEach(link -> fixture.simulation.fabric().setLinkCut(link, true, 0));
-        fixture.runForMs(5_000);
+        fixture.runForMs(10_000);
     }
 
     private void assertGotTheLink(FlowSpec urgent) {

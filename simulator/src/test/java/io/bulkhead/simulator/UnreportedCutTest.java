@@ -14,6 +14,7 @@ import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.simulator.cluster.Group;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cuts of interior links that no switch reports to a controller. A failed set-up throws no AssertionError. */
 class UnreportedCutTest {
@@ -40,6 +41,33 @@ class UnreportedCutTest {
         fixture.runForMs(5_000);
         FlowRecord record = fixture.getRecord(flow);
         return record.getState() == FlowState.INSTALLED && record.getHealth().getLevel() == FlowHealth.Level.OK;
+    }
+
+    /** The ingress switch itself sees the cut, of its link to b. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowFromADomainWithoutControllersSwitchesToItsStandby() {
+        checkState(isForwardingAfterCutAtSource(true));
+
+        assertThat(isForwardingAfterCutAtSource(false)).isTrue();
+    }
+
+    private static boolean isForwardingAfterCutAtSource(boolean hasControllers) {
+        ChainFixture fixture = new ChainFixture("200 a b e", "400 a c e");
+        FlowSpec flow = fixture.putFlow(
+                fixture.createFlow("a", "e")
+                        .setSource(getEndpointId("a", 1))
+                        .setDestination(getEndpointId("e", 0))
+                        .addDiversity(Diversity.LINK),
+                1_000);
+        checkState(fixture.isRoutedThrough(flow, "b") && fixture.getRecord(flow).getPathsCount() == 2);
+        if (!hasControllers) {
+            fixture.cluster.getGroup("a").injectFault(Group.Fault.KILL, 60_000 * MS, true);
+        }
+
+        fixture.cutLink("a-b");
+        fixture.runForMs(10_000);
+        return fixture.isForwarding(flow);
     }
 
     /** No live controller observes the last leg, so all have the same inputs with and without the cut. */
