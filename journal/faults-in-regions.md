@@ -63,6 +63,7 @@ We also built domain names for the routes that an outer region inherits, so that
 
 A later sweep of 1,000 networks had only that behavior. In 8 of them the flow took over 2 s, and with the outer regions left out under 0.8 s. The time depends on the flow's start:
 three more starts in each of the 8 took from 1.4 to 35 s, and one flow delivered nothing in 60 s. In the five slowest networks the flow has both ends in the liar's region, and must leave the outer region too.
+Letting the outer region escalate a flow whose impairment it has only inherited (`Planner.tryEscalateFaults`) changed none of these times. The cause is not traced.
 
 ## The blackhole at full size
 
