@@ -16,7 +16,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the top group has learned from a region outlasts a new leader or a new session only while it is true. */
 class RegionStatusTest {
@@ -46,9 +45,8 @@ class RegionStatusTest {
         }
     }
 
-    /** The region cannot probe the route, so it settles packets by a timeout, which leaves its bounds loose. */
+    /** The region cannot probe the route, so it settles packets by a timeout, which leaves its lower bounds loose. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void endOfALossInTheLastRegionShowsWithinAMinute() {
         FlowSpec flow = startLossyFlow();
 
@@ -56,6 +54,20 @@ class RegionStatusTest {
         fixture.runForMs(60_000);
 
         assertThat(getCause(flow)).isEqualTo(FlowHealth.Cause.NONE);
+    }
+
+    @Test
+    void slightLossInTheLastRegionShowsWhileItLasts() {
+        FlowSpec flow = startLossyFlow();
+        AtomicInteger packetCount = new AtomicInteger();
+
+        fixture.dropPackets(
+                true, wire -> wire.equals(fixture.getWire("c-e")) && packetCount.getAndIncrement() % 200 == 0);
+
+        for (int count = 0; count < 120; count++) {
+            fixture.runForMs(1_000);
+            assertThat(getCause(flow)).isEqualTo(FlowHealth.Cause.PACKET_LOSS);
+        }
     }
 
     /** The route is idle, so no count of packets could clear it. */

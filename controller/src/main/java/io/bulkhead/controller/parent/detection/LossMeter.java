@@ -120,8 +120,10 @@ final class LossMeter {
         /** How many packets have passed since {@link #maxLowerBound}, less what the losses among them outweigh. */
         long lossFreeCount;
 
-        /** In the present measurement. */
-        boolean hasUpperBound;
+        /** The least upper bound of the present measurement. */
+        long measuredBound = NO_BOUND;
+
+        final BoundHistory measuredBounds = new BoundHistory();
 
         boolean hasSettledPackets;
 
@@ -148,7 +150,7 @@ final class LossMeter {
             }
             steadyMeasurementCount = lostCount > measuredLostCount ? 0 : steadyMeasurementCount + 1;
             measuredLostCount = lostCount;
-            hasUpperBound = false;
+            measuredBound = NO_BOUND;
         }
 
         /** Tells steady loss from a burst sooner than {@link #secondBound} does, if the bounds are loose. */
@@ -197,6 +199,15 @@ final class LossMeter {
     /** Sets how long the route's links and queues may take to deliver a packet, and how much longer its overloaded switches. */
     void setMaxDelayNs(long delayNs, long overloadNs) {
         maxTimeoutNs = Math.max(STALL_TIMEOUT_NS, delayNs) + overloadNs;
+    }
+
+    /** Precedes {@link #endMeasurement} on a route whose packets no probe settles, so that {@link #isLossFree} needs no lower bound. */
+    void recordUpperBounds(long nowNs) {
+        for (Pair pair : pairs) {
+            if (pair.measuredBound != NO_BOUND) {
+                pair.measuredBounds.addBound(pair.measuredBound, lastCounts[pair.fromIndex], nowNs);
+            }
+        }
     }
 
     /** Discards the readings and probes. The bounds stay, so that a slow loss adds up over several measurements. */
@@ -335,8 +346,9 @@ final class LossMeter {
     /** Returns whether {@code packetCount} packets have crossed the span since it last lost any beyond the tolerance. */
     boolean isLossFree(int fromIndex, int toIndex, long packetCount) {
         return pairs.stream()
-                .anyMatch(pair ->
-                        pair.fromIndex <= fromIndex && pair.toIndex >= toIndex && pair.lossFreeCount >= packetCount);
+                .anyMatch(pair -> pair.fromIndex <= fromIndex
+                        && pair.toIndex >= toIndex
+                        && Math.max(pair.lossFreeCount, pair.measuredBounds.countLossFreePackets()) >= packetCount);
     }
 
     /** Starts the count of {@link #isLossFree} anew. A missing packet that arrives after all counts for many. */
@@ -344,6 +356,7 @@ final class LossMeter {
         for (Pair pair : pairs) {
             pair.maxLowerBound = pair.lastLowerBound;
             pair.lossFreeCount = 0;
+            pair.measuredBounds.clear();
         }
     }
 
@@ -414,9 +427,9 @@ final class LossMeter {
         }
         // A packet between the two readings counts as lost, and a measurement ends on just such a packet.
         pair.lossFreeCount = Math.max(
-                pair.hasUpperBound ? pair.lossFreeCount : 0,
+                pair.measuredBound == NO_BOUND ? 0 : pair.lossFreeCount,
                 bound < pair.maxLowerBound ? pair.maxLowerBound - bound : 0);
-        pair.hasUpperBound = true;
+        pair.measuredBound = Math.min(pair.measuredBound, bound);
     }
 
     private @Nullable Loss findSteadyLoss(Pair pair, List<Reading> upstream, Reading received, Timeouts timeouts) {

@@ -259,6 +259,9 @@ final class RouteCheck {
 
     private void endMeasurement(long nowNs) {
         hasDeliveredData = meter.hasCountedData(route.links.length);
+        if (route.isInherited) {
+            meter.recordUpperBounds(nowNs);
+        }
         meter.endMeasurement(nowNs);
         answeredObservers.clear();
         hasMissingPackets = false;

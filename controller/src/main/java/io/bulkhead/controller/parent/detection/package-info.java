@@ -13,7 +13,8 @@
  * the route has answered pings. A domain answers only when its switches have and its links are not busy, which shows
  * that no older packet is queued. After a mere timeout the route is only impaired, since a stalled switch may still
  * have the packet: its flows move if they have better paths. No timeout alone shuts a route. Findings are logged, so
- * only a measurement ends them.
+ * only a measurement ends them. No probe settles the packets of a region's inherited route, so it also takes 30 s of
+ * upper bounds without growth for the end of a loss.
  *
  * <p><b>Blackholes.</b> When a route misses packets at a domain, its reference routes are checked at once: the busiest
  * through each of its ports, and between each two neighbours. The domain is excluded only if none delivers, and no set
