@@ -10,6 +10,7 @@
 
 **Cost.** One stored field.
 
-**What remains.** A dead leg that shares its end's counter with a working one stays `degraded`: the counter cannot tell whose packets arrive. So does one that also has an idle or working flow to another port.
+**What remains.** A dead leg that shares its end's counter with a working one stays `degraded`: the counter cannot tell whose packets arrive. So does one that also has an idle flow to another port. A working flow there [clears the leg](bug-port-loss-degrades-other-ports.md), and the dead port's flows are `down`.
+The first case needs a counter for each leg at its last switch, which means a label and an entry there. That was not tried.
 
-**Test.** `LegLossTest.flowIsDownOnlyWhileItsLegDropsAllItsPackets` and `outageAtOnePortShowsNoFlowToAnotherPortAsDown`.
+**Test.** `LegLossTest.flowIsDownOnlyWhileItsLegDropsAllItsPackets` and `outageAtOnePortShowsNoFlowToAnotherPortAsDown`. `flowOnADeadLegIsDownBesideAWorkingLegToItsPort` is expected to fail.

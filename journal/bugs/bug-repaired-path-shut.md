@@ -41,4 +41,11 @@ It passed the pinned test, and nine more flaps of boundary, transit and destinat
 
 **Rejected, by reasoning.** Each domain could keep the entries and lend their capacity, without any protocol. But it cannot know of a repair elsewhere, so it would shut a working path when its time or capacity ends.
 
+## The third attempt: no damping after a link's first failure
+
+The replacement could then overtake the removal, which waits about 100 ms for a batch. In 50 simulated flaps of 5 to 200 ms, on five links, with and without regions, it never did.
+The replacement's own writes seem to take the removal with them: after a flap of 20 ms, the path was shut 7 to 22 ms after the repair, instead of 84 to 93 ms. It did shorten the outage after the repair, from 133 to 304 ms to 16 to 94 ms.
+
+It was not kept. The pinned test would still fail, and flows would return at once to a link that bounces. Delaying the report of a failure instead only moves the window, and delays every switchover.
+
 **Test.** `RepairedPathTest`, which is expected to fail.

@@ -23,4 +23,5 @@ In the simulator, a total loss shows within 30 s, 1% of 50 packets a second with
 **What remains.** A change of the flows to that end starts the series anew. The time grows with the skew times the fast flows' rate. Between the source's and the last domain, the parent's checks and its estimate of loss apply.
 An access port's small MTU shows in the same way once it drops frames steadily, since its counter omits them, and before that only to `switch check`: OpenFlow 1.3 reports no MTU. No counter can show a loss before it has been read.
 
-**Tests.** `LegLossTest.lossShowsBeforeItsProof` and `totalLossOfASlowFlowShowsBesideAFastOne`, `DeficitTrendTest`.
+**Tests.** `LegLossTest.lossShowsBeforeItsProof` and `totalLossOfASlowFlowShowsBesideAFastOne`, `DeficitTrendTest`. `LegLossTest.totalLossInsideASwitchShowsWithinFiveSeconds` is expected to fail:
+every switch is read only each 10 s, and an outage takes two readings after a baseline. Reading more often was not tried.

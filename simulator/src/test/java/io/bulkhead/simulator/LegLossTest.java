@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,10 +24,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Switches that drop packets although their tables and their links' counters are right. */
 class LegLossTest {
     private static final int LABELLED_PORT_OFFSET = 40;
+    private static final int BOTTOM_OF_STACK_OFFSET = 16;
 
     /** Replaces one data packet in {@code packetCount} by a frame that the next switch counts and then drops. */
     private static void dropInsideNextSwitch(ChainFixture fixture, String link, int packetCount) {
@@ -73,6 +76,114 @@ class LegLossTest {
 
         assertThat(getCause(fixture, flow)).isEqualTo(Cause.FRAMES_DROPPED);
         assertThat(getCause(fixture, other)).isEqualTo(Cause.NONE);
+    }
+
+    private static FlowSpec putFlowToOtherPort(ChainFixture fixture, String destination) {
+        return fixture.putFlow(
+                fixture.createFlow("a", destination).setDestination(NetworkBuilder.getEndpointId(destination, 2)), 300);
+    }
+
+    /** The packets have one label, or two. */
+    private static void dropPacketsOfFlow(ChainFixture fixture, String link, FlowSpec flow, int packetCount) {
+        AtomicInteger sentCount = new AtomicInteger();
+        dropInsideNextSwitch(fixture, link, frame -> {
+            ByteBuffer bytes = ByteBuffer.wrap(frame.toByteArray());
+            boolean hasOneLabel = (bytes.get(BOTTOM_OF_STACK_OFFSET) & 1) != 0;
+            return bytes.getShort(LABELLED_PORT_OFFSET + (hasOneLabel ? 0 : Integer.BYTES)) == flow.getPort()
+                    && sentCount.incrementAndGet() % packetCount == 0;
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a, false, 5, DEGRADED",
+        "e, false, 5, DEGRADED",
+        "a, false, 1, DOWN",
+        "e, false, 1, DOWN",
+        "a, true, 1, DOWN",
+        "b, true, 1, DOWN",
+        "e, true, 1, DOWN"
+    })
+    void provenLossAtOnePortChangesNoFlowToAnotherPort(
+            String destination, boolean hasRegions, int packetCount, FlowHealth.Level level) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                hasRegions ? Map.of("a", "west", "b", "west", "e", "east") : Map.of(),
+                Map.of(destination, 1),
+                "200 a b e");
+        FlowSpec flow = fixture.startFlow("a", destination);
+        FlowSpec other = putFlowToOtherPort(fixture, destination);
+        fixture.startTraffic(other);
+
+        dropPacketsOfFlow(fixture, destination, flow, packetCount);
+        for (int count = 0; count < 100; count++) {
+            fixture.runForMs(1_000);
+            assertThat(getCause(fixture, other)).isEqualTo(Cause.NONE);
+        }
+
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(level);
+        fixture.fabric.setFrameFilter((wire, frame) -> true);
+        fixture.runForMs(90_000);
+        assertThat(getCause(fixture, flow)).isEqualTo(Cause.NONE);
+    }
+
+    @Test
+    void flowLeavesALegThatLosesOnlyItsPackets() {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of(), Map.of("a", 1), "200 a e", "900 a a");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "a"), 300);
+        AtomicInteger deliveredCount = fixture.startTraffic(flow);
+        fixture.startTraffic(putFlowToOtherPort(fixture, "a"));
+        dropPacketsOfFlow(fixture, "a", flow, 1);
+        fixture.runForMs(60_000);
+
+        deliveredCount.set(0);
+        fixture.runForMs(10_000);
+
+        assertThat(deliveredCount).hasValue(500);
+    }
+
+    /** The other flow has too few packets to show whether the leg loses a fifth of them. */
+    @Test
+    void slowFlowToAnotherPortSharesTheVerdictOfItsLeg() {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of(), Map.of("a", 1), "200 a e");
+        FlowSpec flow = fixture.startFlow("a", "a");
+        FlowSpec other = putFlowToOtherPort(fixture, "a");
+        fixture.repeatTask(4_000, () -> fixture.fabric.sendPacket(FlowKey.of(other), (wires, outcome) -> {}));
+
+        dropPacketsOfFlow(fixture, "a", flow, 5);
+        fixture.runForMs(100_000);
+
+        assertThat(getCause(fixture, other)).isEqualTo(Cause.PACKET_LOSS);
+    }
+
+    /** The port counts as many packets as if both legs lost half of theirs. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void flowOnADeadLegIsDownBesideAWorkingLegToItsPort() {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of(), Map.of("a", 1), "200 a e");
+        FlowSpec flow = fixture.startFlow("a", "a");
+        fixture.startTraffic(
+                fixture.putFlow(fixture.createFlow("a", "a").setSource(NetworkBuilder.getEndpointId("a", 2)), 300));
+
+        dropInsideNextSwitch(fixture, "a", 1);
+        fixture.runForMs(120_000);
+
+        checkState(getCause(fixture, flow) != Cause.NONE);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.DOWN);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void totalLossInsideASwitchShowsWithinFiveSeconds() {
+        ChainFixture fixture = new ChainFixture("200 a e");
+        FlowSpec flow = fixture.startFlow("a", "a");
+        fixture.runForMs(36_000);
+
+        dropInsideNextSwitch(fixture, "a", 1);
+        long delayMs = fixture.measureMsUntil(() -> getCause(fixture, flow) != Cause.NONE);
+
+        checkState(delayMs < 60_000);
+        assertThat(delayMs).isLessThan(5_000);
     }
 
     /** Both flows have one leg, and nothing shows that the second one's port is affected. */

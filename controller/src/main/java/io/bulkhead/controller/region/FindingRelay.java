@@ -15,6 +15,7 @@ import io.bulkhead.protocol.FlowFinding;
 import io.bulkhead.protocol.ImpairedLeg;
 import io.bulkhead.protocol.Measurement;
 import io.bulkhead.protocol.RouteRecord;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** Tells a region's parent its children's findings, under the parent's leg IDs, and the health of its flows. */
 final class FindingRelay {
     private static final long SCAN_INTERVAL_NS = 500 * Timing.MS;
+
+    private static final int ALL_ENDPOINTS = -1;
+
+    private record LegKey(long legId, int endpoint) {}
 
     private final RegionContext context;
     private final FindingTracker tracker;
@@ -55,7 +60,8 @@ final class FindingRelay {
     private Findings collectFindings() {
         Findings.Builder findings = Findings.newBuilder();
         Map<FlowFinding, FlowFinding.Builder> flowsByFinding = new LinkedHashMap<>();
-        Map<Long, ImpairedLeg> legsById = new TreeMap<>();
+        Map<LegKey, ImpairedLeg> legsByKey =
+                new TreeMap<>(Comparator.comparingLong(LegKey::legId).thenComparingInt(LegKey::endpoint));
         LinkFaults linkFaults = context.trust().getLinkFaults();
         findings.setHasFaultyLinks(linkFaults.hasFaults());
         linkFaults.getFindings().values().stream()
@@ -69,7 +75,7 @@ final class FindingRelay {
                 childFindings.addEndpoints(findings, tracker.isSilent(child.number));
                 if (childFindings.hasImpairedLegs()) {
                     hasImpairedLegs = true;
-                    addFirstLegs(child, legsById);
+                    addFirstLegs(child, legsByKey);
                 }
             }
             for (Flow flow : child.ingressFlows) {
@@ -90,29 +96,40 @@ final class FindingRelay {
             }
         }
         if (hasImpairedLegs) {
-            addRegionLegs(legsById);
+            addRegionLegs(legsByKey);
         }
         flowsByFinding.values().forEach(findings::addFlows);
-        return findings.addAllLegs(legsById.values()).build();
+        return findings.addAllLegs(legsByKey.values()).build();
     }
 
-    private void addFirstLegs(Child child, Map<Long, ImpairedLeg> legsById) {
+    private void addFirstLegs(Child child, Map<LegKey, ImpairedLeg> legsByKey) {
         for (Flow flow : child.ingressFlows) {
             for (Path path : flow.getPaths()) {
                 long legId = path.getRecord().getFirstLegId();
-                addLeg(legId, tracker.combineLegs(child.number, legId, RouteRecord.getDefaultInstance()), legsById);
+                int endpoint = flow.destination.getNumber();
+                RouteRecord empty = RouteRecord.getDefaultInstance();
+                addLeg(legId, ALL_ENDPOINTS, tracker.combineLegs(child.number, legId, empty), legsByKey);
+                addLeg(legId, endpoint, tracker.findEndpointLeg(child.number, legId, empty, endpoint), legsByKey);
             }
         }
     }
 
-    private void addRegionLegs(Map<Long, ImpairedLeg> legsById) {
+    private void addRegionLegs(Map<LegKey, ImpairedLeg> legsByKey) {
         for (Route route : context.routes().getRoutes()) {
-            if (route.isInherited && findImpairment(route, route.getRecord()) != null) {
+            if (route.isInherited
+                    && (findImpairment(route, route.getRecord()) != null
+                            || findEndpointLeg(route, route.getRecord()) != null)) {
                 for (RegionLeg leg : RegionLeg.splitRoute(context.topology(), route.getRecord())) {
-                    addLeg(leg.id(), findImpairment(route, leg.route()), legsById);
+                    addLeg(leg.id(), ALL_ENDPOINTS, findImpairment(route, leg.route()), legsByKey);
+                    addLeg(leg.id(), route.getRecord().getEndpoint(), findEndpointLeg(route, leg.route()), legsByKey);
                 }
             }
         }
+    }
+
+    private @Nullable ImpairedLeg findEndpointLeg(Route route, RouteRecord part) {
+        return tracker.findEndpointLeg(
+                route.getSourceDomain(), 0, part, route.getRecord().getEndpoint());
     }
 
     /** {@code part} is all or some of {@code route}. A flow that starts in a quarantined domain shows that by its own health. */
@@ -128,9 +145,12 @@ final class FindingRelay {
                 : total;
     }
 
-    private static void addLeg(long legId, @Nullable ImpairedLeg impairment, Map<Long, ImpairedLeg> legsById) {
+    private static void addLeg(
+            long legId, int endpoint, @Nullable ImpairedLeg impairment, Map<LegKey, ImpairedLeg> legsByKey) {
         if (impairment != null) {
-            legsById.put(legId, impairment.toBuilder().setLegId(legId).build());
+            ImpairedLeg.Builder leg = impairment.toBuilder().setLegId(legId);
+            legsByKey.put(
+                    new LegKey(legId, endpoint), (endpoint == ALL_ENDPOINTS ? leg : leg.setEndpoint(endpoint)).build());
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain.verification;
 
+import com.google.common.collect.Table;
 import io.bulkhead.controller.PortCauses;
 import io.bulkhead.controller.domain.ingress.IngressFlow;
 import io.bulkhead.controller.domain.ingress.IngressTable;
@@ -74,8 +75,26 @@ final class FindingCollector {
                     .forEach(findings::addLegs);
             addFlowsWithoutEntry(findings);
         }
+        addPortVerdicts(findings);
         addPortFindings(findings);
         return findings.setHasFaultyLinks(context.interior.hasFaultyLinks()).build();
+    }
+
+    private void addPortVerdicts(Findings.Builder findings) {
+        Table<Long, Integer, LossyLegs.Verdict> verdicts = context.linkVerifier.lossyLegs.getPortVerdicts();
+        if (verdicts.isEmpty()) {
+            return;
+        }
+        context.linkVerifier
+                .ports
+                .getAccessPorts()
+                .forEach((endpoint, port) -> verdicts.column(port.number)
+                        .forEach((legId, verdict) -> findings.addLegsBuilder()
+                                .setLegId(legId)
+                                .setEndpoint(endpoint)
+                                .setCause(verdict.isProven() ? FlowHealth.Cause.PACKET_LOSS : FlowHealth.Cause.NONE)
+                                .setDropsFrames(!verdict.isProven())
+                                .setDeliversNothing(verdict.deliversNothing())));
     }
 
     private void addPortFindings(Findings.Builder findings) {

@@ -213,15 +213,41 @@ public final class LegCounters {
                         .getOrDefault((int) entry.getLongKey(), IntSet.of())
                         .forEach((int port) -> sink.addProbes(getProbes(port).newMissingCount));
             }
-            return !sink.addReading(ended.countsBySink.get(entry.getLongKey()), ended.startNs, ended.replyNs)
-                    || !reviewVerdict(entry.getLongKey(), sink, nowNs);
+            return !sink.addReading(ended.countsBySink.get(entry.getLongKey()), ended.startNs, ended.replyNs);
         });
+        compareSinks();
+        sinks.long2ObjectEntrySet().removeIf(entry -> !reviewVerdict(entry.getLongKey(), entry.getValue(), nowNs));
         updateOutages();
+    }
+
+    private void compareSinks() {
+        Map<Leg, List<LegSink>> sinksByLeg = new LinkedHashMap<>();
+        for (LegSink sink : sinks.values()) {
+            if (!sink.loss.isSuspect() && !sink.loss.isLossy()) {
+                sink.comparison.clear();
+            }
+            for (Leg leg : sink.listActiveLegs()) {
+                if (sink.isComparable() && !leg.hasExitPort()) {
+                    sinksByLeg.computeIfAbsent(leg, unused -> new ArrayList<>()).add(sink);
+                }
+            }
+        }
+        sinksByLeg.forEach((leg, legSinks) -> legSinks.stream()
+                .filter(sink -> sink.loss.isSuspect())
+                .forEach(sink -> legSinks.stream()
+                        .filter(other -> !other.equals(sink))
+                        .forEach(other -> sink.comparison.addInterval(leg, sink, other))));
     }
 
     /** A leg serves every access port of its last switch, so it delivers nothing only if all its sinks say so. */
     private void updateOutages() {
         LossyLegs verdicts = context.linkVerifier.lossyLegs;
+        for (int port : verdicts.getPortVerdicts().columnKeySet()) {
+            LegSink sink = sinks.get(port);
+            if (sink != null && sink.getDelivery() != LegSink.Delivery.UNKNOWN) {
+                verdicts.setPortDeliversNothing(port, sink.getDelivery() == LegSink.Delivery.NONE);
+            }
+        }
         if (verdicts.getVerdicts().isEmpty()) {
             return;
         }
@@ -272,15 +298,11 @@ public final class LegCounters {
         sink.doubtfulLegs = sink.loss.isLossy() ? List.of() : sink.listDoubtfulLegs();
         if (!sink.loss.isLossy()) {
             sink.suspectLegs.forEach(verdicts::removeVerdict);
+            sink.suspectLegs.forEach(leg -> verdicts.removePortVerdict(leg, (int) sinkKey));
             sink.suspectLegs = List.of();
             for (Leg leg : sink.doubtfulLegs) {
                 if (!leg.hasExitPort() && deliversToAnotherSink(leg)) {
-                    context.linkVerifier
-                            .ports
-                            .getAccessPorts()
-                            .get((int) sinkKey)
-                            .outbound
-                            .recordDrop();
+                    recordPortDrop(sinkKey);
                 } else {
                     verdicts.addVerdict(leg, false, nowNs);
                 }
@@ -291,15 +313,31 @@ public final class LegCounters {
                     .filter(this::crossesUnreadySwitch)
                     .toList();
             sink.suspectLegs = unverifiedLegs.isEmpty() ? sink.listActiveLegs() : unverifiedLegs;
-            sink.suspectLegs.forEach(
-                    leg -> verdicts.addVerdict(leg, !unverifiedLegs.isEmpty() || sink.hasLostPackets(leg), nowNs));
+            sink.suspectLegs.forEach(leg ->
+                    addVerdict(sinkKey, sink, leg, !unverifiedLegs.isEmpty() || sink.hasLostPackets(leg), nowNs));
         } else if (sink.suspectLegs.stream().allMatch(sink::hasSenderOn)) {
-            sink.suspectLegs.forEach(leg -> verdicts.addVerdict(leg, false, nowNs));
+            sink.suspectLegs.forEach(leg -> addVerdict(sinkKey, sink, leg, false, nowNs));
         } else {
             sink.suspectLegs.stream().filter(sink::hasSenderOn).forEach(verdicts::removeDoubt);
             return false;
         }
         return true;
+    }
+
+    /** The port's flows try other legs even so, since a switch may drop only theirs. */
+    private void addVerdict(long sinkKey, LegSink sink, Leg leg, boolean isProven, long nowNs) {
+        if (!sink.comparison.isLegIntact(leg)) {
+            context.linkVerifier.lossyLegs.addVerdict(leg, isProven, nowNs);
+            return;
+        }
+        context.linkVerifier.lossyLegs.addPortVerdict(leg, (int) sinkKey, isProven, nowNs);
+        if (sink.loss.hasJustIncreased()) {
+            recordPortDrop(sinkKey);
+        }
+    }
+
+    private void recordPortDrop(long sinkKey) {
+        context.linkVerifier.ports.getAccessPorts().get((int) sinkKey).outbound.recordDrop();
     }
 
     /** A leg serves every access port of its last switch. If one of them lacks no packet, a doubt concerns the port and not the leg. */

@@ -31,6 +31,8 @@ final class LegSink {
 
     final DeficitTrend trend = new DeficitTrend();
 
+    final SinkComparison comparison = new SinkComparison();
+
     /** The latest result of {@link #listDoubtfulLegs}. */
     List<Leg> doubtfulLegs = List.of();
 
@@ -46,6 +48,9 @@ final class LegSink {
 
     /** Those that have carried packets during the present series of the {@link #trend}. */
     private final Set<Leg> seriesLegs = new LinkedHashSet<>();
+
+    /** Both counters cover the whole of the latest interval. */
+    private boolean isComparable;
 
     private long previousRequestNs;
     private long sentCount;
@@ -77,7 +82,7 @@ final class LegSink {
     boolean addReading(long reading, long requestNs, long replyNs) {
         latestCountsByLeg.clear();
         long previousSentCount = sentCount;
-        boolean isComparable = haveSameSenders() && previousReading != NO_COUNT && reading >= previousReading;
+        isComparable = haveSameSenders() && previousReading != NO_COUNT && reading >= previousReading;
         nextSenders.forEach((id, sender) -> {
             Sender previous = senders.get(id);
             if (previous != null && previous.packetCount != NO_COUNT) {
@@ -92,9 +97,7 @@ final class LegSink {
         } else {
             latestReceivedCount = reading - previousReading + probeCount;
             receivedCount += latestReceivedCount;
-            sentCount += latestCountsByLeg.values().stream()
-                    .mapToLong(Long::longValue)
-                    .sum();
+            sentCount += countLatestSent();
         }
         hasDelivered = previousReading != NO_COUNT && reading > previousReading;
         undeliveredCount = previousReading == NO_COUNT || reading != previousReading
@@ -132,13 +135,35 @@ final class LegSink {
                 });
     }
 
+    boolean isComparable() {
+        return isComparable;
+    }
+
+    long getLatestCount(Leg leg) {
+        return latestCountsByLeg.getOrDefault(leg, 0L);
+    }
+
+    long countLatestSent() {
+        return latestCountsByLeg.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    long countLatestMissing() {
+        return countLatestSent() - latestReceivedCount;
+    }
+
+    Delivery getDelivery() {
+        if (hasDelivered) {
+            return Delivery.SOME;
+        }
+        return undeliveredCount >= MIN_OUTAGE_PACKET_COUNT ? Delivery.NONE : Delivery.UNKNOWN;
+    }
+
     /** Adds what this sink has seen to the set of each of its senders' legs. */
     void collectDeliveries(Map<Leg, Set<Delivery>> deliveriesByLeg) {
-        Delivery delivery = undeliveredCount >= MIN_OUTAGE_PACKET_COUNT ? Delivery.NONE : Delivery.UNKNOWN;
         senders.values()
                 .forEach(sender -> deliveriesByLeg
                         .computeIfAbsent(sender.leg, unused -> EnumSet.noneOf(Delivery.class))
-                        .add(hasDelivered ? Delivery.SOME : delivery));
+                        .add(getDelivery()));
     }
 
     /** Any sender during a {@link #trend} may have the loss, since a fast route may contain a slow flow. */
@@ -149,7 +174,7 @@ final class LegSink {
     /** Returns the legs that have carried packets since the previous reading. */
     List<Leg> listActiveLegs() {
         return latestCountsByLeg.keySet().stream()
-                .filter(leg -> latestCountsByLeg.getOrDefault(leg, 0L) > 0)
+                .filter(leg -> getLatestCount(leg) > 0)
                 .toList();
     }
 
@@ -159,6 +184,6 @@ final class LegSink {
 
     /** Returns whether {@code leg} has lost packets even if the other legs have delivered none. */
     boolean hasLostPackets(Leg leg) {
-        return listActiveLegs().size() == 1 || latestCountsByLeg.getOrDefault(leg, 0L) > latestReceivedCount;
+        return listActiveLegs().size() == 1 || getLatestCount(leg) > latestReceivedCount;
     }
 }

@@ -1,5 +1,8 @@
 package io.bulkhead.controller.domain.verification;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import io.bulkhead.controller.domain.StoredLegFinding;
 import io.bulkhead.controller.domain.state.LegTable;
 import io.bulkhead.controller.domain.state.NetworkState;
@@ -22,28 +25,51 @@ final class LossyLegs {
      * @param isProven the leg itself has lost packets, so its flows move. Otherwise it is one of several that may have.
      * @param deliversNothing no packet at all has lately reached the leg's end
      */
-    record Verdict(@Nullable Leg leg, boolean isProven, boolean deliversNothing, long endNs) {}
+    record Verdict(@Nullable Leg leg, boolean isProven, boolean deliversNothing, long endNs) {
+        /** Has no effect without a proof. */
+        Verdict withOutage(boolean hasOutage) {
+            return new Verdict(leg, isProven, isProven && hasOutage, endNs);
+        }
+    }
 
     private final Map<Long, Verdict> verdictsByLegId = new TreeMap<>();
 
+    /** By leg ID and access port: those that concern only that port. The log has the port's finding instead. */
+    private final Table<Long, Integer, Verdict> portVerdicts = TreeBasedTable.create();
+
     /** Extends an earlier verdict, and keeps its proof. */
     void addVerdict(Leg leg, boolean isProven, long nowNs) {
-        Verdict previous = findVerdict(leg);
-        verdictsByLegId.put(
-                leg.getId(),
-                new Verdict(
-                        leg,
-                        isProven || (previous != null && previous.isProven),
-                        previous != null && previous.deliversNothing,
-                        nowNs + RETENTION_NS));
+        verdictsByLegId.put(leg.getId(), extendVerdict(findVerdict(leg), leg, isProven, nowNs));
     }
 
-    /** Has no effect on a leg without a proof. */
+    /** As {@link #addVerdict}, for the paths of {@code leg} to one access port. It keeps the proof of the whole leg too. */
+    void addPortVerdict(Leg leg, int port, boolean isProven, long nowNs) {
+        Verdict previous = portVerdicts.row(leg.getId()).getOrDefault(port, findVerdict(leg));
+        portVerdicts.put(leg.getId(), port, extendVerdict(previous, leg, isProven, nowNs));
+    }
+
+    private static Verdict extendVerdict(@Nullable Verdict previous, Leg leg, boolean isProven, long nowNs) {
+        return new Verdict(
+                leg,
+                isProven || (previous != null && previous.isProven),
+                previous != null && previous.deliversNothing,
+                nowNs + RETENTION_NS);
+    }
+
+    void removePortVerdict(Leg leg, int port) {
+        portVerdicts.remove(leg.getId(), port);
+    }
+
+    Table<Long, Integer, Verdict> getPortVerdicts() {
+        return portVerdicts;
+    }
+
     void setDeliversNothing(Leg leg, boolean deliversNothing) {
-        verdictsByLegId.computeIfPresent(
-                leg.getId(),
-                (id, verdict) ->
-                        new Verdict(leg, verdict.isProven, verdict.isProven && deliversNothing, verdict.endNs));
+        verdictsByLegId.computeIfPresent(leg.getId(), (id, verdict) -> verdict.withOutage(deliversNothing));
+    }
+
+    void setPortDeliversNothing(int port, boolean deliversNothing) {
+        portVerdicts.column(port).replaceAll((id, verdict) -> verdict.withOutage(deliversNothing));
     }
 
     void removeVerdict(Leg leg) {
@@ -57,6 +83,7 @@ final class LossyLegs {
 
     void expireVerdicts(LegTable legs, long nowNs) {
         verdictsByLegId.values().removeIf(verdict -> nowNs - verdict.endNs >= 0);
+        portVerdicts.values().removeIf(verdict -> nowNs - verdict.endNs >= 0);
         verdictsByLegId.replaceAll((id, verdict) -> verdict.leg == null
                 ? new Verdict(legs.findLeg(id), verdict.isProven, verdict.deliversNothing, verdict.endNs)
                 : verdict);
@@ -74,7 +101,7 @@ final class LossyLegs {
     /** Returns the links that new legs must avoid, to differ from the proven ones. They avoid a switch that is not ready anyway. */
     BitSet findSuspectLinks(NetworkState network) {
         BitSet suspects = new BitSet(0);
-        for (Verdict verdict : verdictsByLegId.values()) {
+        for (Verdict verdict : Iterables.concat(verdictsByLegId.values(), portVerdicts.values())) {
             if (verdict.leg != null
                     && verdict.isProven
                     && Arrays.stream(verdict.leg.getLinks()).allMatch(link -> network.isLinkReportedUp(link >> 1))) {

@@ -17,6 +17,7 @@
  *   <li>Loss is proved by comparing the packets that arrived in an interval with those sent in a shorter one, so
  *       counters may lag. A leg's loss counts as a share of all packets at its end, so a small share is proved late or
  *       never. A deficit that outgrows the counters' measured skew degrades the flows before that, and moves none.
+ *       If the leg delivers to another access port without that loss, the verdict concerns only its paths to this one.
  *   <li>The bandwidth towards an access port counts half of each route but the widest, since a domain cannot tell a
  *       standby from an active path.
  * </ul>

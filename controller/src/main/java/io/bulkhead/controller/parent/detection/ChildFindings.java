@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent.detection;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.common.primitives.UnsignedInts;
 import io.bulkhead.controller.PortCauses;
 import io.bulkhead.controller.parent.child.LinkFaults;
@@ -35,11 +37,13 @@ public final class ChildFindings {
     private final int domain;
     private final IntSet downEndpoints;
     private final IntSet disconnectedEndpoints;
+    private final IntSet endpointsOfLegs = new IntLinkedOpenHashSet();
 
     private final Int2ObjectMap<PortFinding> findingsByEndpoint = new Int2ObjectLinkedOpenHashMap<>();
 
     // The child chooses these keys, and HashMap stays fast when they collide.
     private final Map<Long, ImpairedLeg> legsById = new HashMap<>();
+    private final Table<Long, Integer, ImpairedLeg> legsByIdAndEndpoint = HashBasedTable.create();
     private final Map<Long, FlowFinding> findingsByFlowKey = new LinkedHashMap<>();
 
     ChildFindings(BoundaryTopology topology, int domain, Findings findings) {
@@ -56,7 +60,12 @@ public final class ChildFindings {
                     && (isDefined(leg.getCause())
                             || (leg.getCause() == Cause.NONE
                                     && (leg.getIsUnverified() || leg.getDropsFrames() || leg.getIsQuarantined())))) {
-                legsById.put(leg.getLegId(), leg);
+                if (!leg.hasEndpoint()) {
+                    legsById.put(leg.getLegId(), leg);
+                } else if (isOwnEndpoint(topology, leg.getEndpoint())) {
+                    legsByIdAndEndpoint.put(leg.getLegId(), leg.getEndpoint(), leg);
+                    endpointsOfLegs.add(leg.getEndpoint());
+                }
             }
         }
         for (FlowFinding finding : findings.getFlowsList()) {
@@ -132,11 +141,11 @@ public final class ChildFindings {
     }
 
     public boolean hasImpairedLegs() {
-        return !legsById.isEmpty();
+        return !legsById.isEmpty() || !legsByIdAndEndpoint.isEmpty();
     }
 
     boolean concernsEndpoint(int number) {
-        return isEndpointDown(number) || findingsByEndpoint.containsKey(number);
+        return isEndpointDown(number) || findingsByEndpoint.containsKey(number) || endpointsOfLegs.contains(number);
     }
 
     private boolean isEndpointDown(int number) {
@@ -150,6 +159,12 @@ public final class ChildFindings {
     @Nullable
     ImpairedLeg findLeg(long legId) {
         return legsById.isEmpty() ? null : legsById.get(legId);
+    }
+
+    /** Returns what concerns only the paths of the leg to {@code endpoint}. */
+    @Nullable
+    ImpairedLeg findLeg(long legId, int endpoint) {
+        return endpointsOfLegs.contains(endpoint) ? legsByIdAndEndpoint.get(legId, endpoint) : null;
     }
 
     /**

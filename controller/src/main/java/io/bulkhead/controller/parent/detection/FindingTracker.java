@@ -194,8 +194,10 @@ public final class FindingTracker {
 
     private static boolean hasImpairedFirstLeg(Flow direction, ChildFindings findings) {
         return findings.hasImpairedLegs()
-                && direction.getPaths().stream()
-                        .anyMatch(path -> findings.findLeg(path.getRecord().getFirstLegId()) != null);
+                && (findings.concernsEndpoint(direction.destination.getNumber())
+                        || direction.getPaths().stream()
+                                .anyMatch(path ->
+                                        findings.findLeg(path.getRecord().getFirstLegId()) != null));
     }
 
     /** Returns whether the direction still has a finding. */
@@ -269,12 +271,26 @@ public final class FindingTracker {
 
     /** A region leaves the paths of the group above to that group, which knows their latency. */
     private @Nullable ImpairedLeg combinePathLegs(Path path) {
-        return path.isPlacedHere() || path.isPlacedByChild()
-                ? combineLegs(
-                        path.direction.source.getDomain(),
-                        path.getRecord().getFirstLegId(),
-                        path.getRecord().getRoute())
-                : null;
+        if (!path.isPlacedHere() && !path.isPlacedByChild()) {
+            return null;
+        }
+        int sourceDomain = path.direction.source.getDomain();
+        long firstLegId = path.getRecord().getFirstLegId();
+        RouteRecord route = path.getRecord().getRoute();
+        ImpairedLeg total = combineLegs(sourceDomain, firstLegId, route);
+        ImpairedLeg last = findEndpointLeg(sourceDomain, firstLegId, route, path.direction.destination.getNumber());
+        return last == null ? total : addImpairment(total, last);
+    }
+
+    /** Returns the impairment that a path's last leg has only towards {@code endpoint}, which {@link #combineLegs} omits. */
+    public @Nullable ImpairedLeg findEndpointLeg(int sourceDomain, long firstLegId, RouteRecord route, int endpoint) {
+        int index = route.getLinksCount() - 1;
+        ChildFindings findings =
+                findingsByDomain[index < 0 ? sourceDomain : context.topology().getToDomain(route.getLinks(index))];
+        long sourceLegId = route.getPrefixId() == 0 ? firstLegId : route.getPrefixId();
+        ImpairedLeg leg =
+                findings == null ? null : findings.findLeg(index < 0 ? sourceLegId : route.getLegIds(index), endpoint);
+        return leg == null ? null : addImpairment(null, leg);
     }
 
     private static @Nullable Impairment findImpairment(Path path, @Nullable ImpairedLeg total) {
