@@ -196,7 +196,7 @@ final class FlowMonitor {
             throw createViolation(FAIL_STATIC, "the healthy active " + active + " was removed");
         }
         isBystander &= (active == null || !isExempt(active)) && (standby == null || !isExempt(standby));
-        if (isBystander) {
+        if (isBystander && (active == null || !getVersion(active).mayBeRenamed())) {
             throw createViolation(
                     fabric.hasCompromisedDomain() ? CONTAINMENT : FAIL_STATIC,
                     "with no request or failure, %s and %s became %s and %s"

@@ -66,6 +66,11 @@ final class PathVersion {
         return fabric.hasFailedSince(reference, minVerifiedNs);
     }
 
+    /** Returns whether it is within one switch that may have seemed dead. Its entry stays, but can get a new version. */
+    boolean mayBeRenamed() {
+        return reference.wires().isEmpty() && fabric.wasIsolatedSince(reference.ingress(), minVerifiedNs);
+    }
+
     void setOpen(boolean isOpen) {
         lastShutNs = isOpen ? Math.min(lastShutNs, scheduler.getNowNs()) : Long.MAX_VALUE;
     }

@@ -228,6 +228,14 @@ public final class Fabric {
                 || walk.wires().stream().anyMatch(wire -> wire.to().lastLieNs >= sinceNs);
     }
 
+    /** Returns whether each interior link of {@code node} has been down since {@code sinceNs}, as those of a dead switch are. */
+    public boolean wasIsolatedSince(SwitchNode node, long sinceNs) {
+        List<Wire> interiorWires = node.getOutgoingWires().stream()
+                .filter(wire -> wire.to().getDomain().equals(node.getDomain()))
+                .toList();
+        return !interiorWires.isEmpty() && interiorWires.stream().allMatch(wire -> wasDownSince(wire, sinceNs));
+    }
+
     private boolean wasDownSince(Wire wire, long sinceNs) {
         return !isUp(wire) || lastCutNs[wire.index() / 2] >= sinceNs || wire.to().lastDownNs >= sinceNs;
     }
