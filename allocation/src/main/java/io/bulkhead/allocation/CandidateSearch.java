@@ -238,6 +238,12 @@ final class CandidateSearch {
         if (refusal != null) {
             return refusal;
         }
+        // The optimistic search keeps the corrections, and a region makes those without its absent domains.
+        for (Correction correction : capacityLimited ? List.<Correction>of() : findings.corrections) {
+            if (view.isAvailable(correction.domain()) && !view.isFullyAvailable(correction.domain())) {
+                return explainOmittedDomain(correction.domain());
+            }
+        }
         if (findings.isInconclusive()) {
             int region = findings.findRegionWithFaultyDomain();
             if (region != BoundaryTopology.NO_DOMAIN) {
