@@ -51,7 +51,6 @@ class RetryOrderTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void disconnectedFlowThatHasMetAHoldPrecedesAStandby() {
         assertDisconnectedFlowPrecedesStandby(true);
     }
