@@ -17,6 +17,6 @@ The tester's report had only the first. The simulator showed the others, once a 
 
 The first fix left it to the domain to keep the endpoints of a switch that stays. A model-made tester emptied its disks, and a delete then showed `deleted` while the switch forwarded. So the command also names those endpoints to the parent.
 
-**Cost.** The parent takes the operator's word that a removed domain or an external domain's endpoint forwards nothing. A domain whose controllers are lost while its switches still deliver needs a quarantine first, or its links unplugged.
+**Cost.** The parent takes the operator's word that a removed domain or an external domain's [removed switch](bug-carrier-delete-completes-while-forwarding.md) forwards nothing. A domain whose controllers are lost while its switches still deliver needs a quarantine first, or its links unplugged.
 
 **Tests.** `EndpointChangeTest.destroyedDomainIsRemovedWithItsPendingDeletes`, `deadSwitchIsRemovedWithItsPendingDeletes` and `silentSwitchKeepsTheEndpointsOfAnUnconfirmedDelete`.

@@ -283,6 +283,32 @@ final class NetworkUpdateTest {
         await().atMost(Duration.ofMinutes(1)).untilAsserted(this::assertHostsHaveMasterInventories);
     }
 
+    @Test
+    void externalEndpointTakesItsPendingDeletesAlongOnlyWithItsSwitch() throws IOException {
+        String withoutSwitch = NETWORK.formatted("");
+        String withSwitch = withoutSwitch.replace(
+                "\"switches\": [", "\"switches\": [{\"id\": \"c2\", \"domain\": \"carrier\", \"datapath_id\": 4},");
+        String withEndpoint = withSwitch.replace(
+                "\"endpoints\": [", "\"endpoints\": [{\"id\": \"meter\", \"switch\": \"c2\", \"ip\": \"10.0.0.2\"},");
+        applyFile(withEndpoint);
+        Files.writeString(master.getNetworkFile(), withEndpoint);
+
+        assertThat(listEndpointsOfKeptSwitches(withEndpoint)).isEmpty();
+        assertThat(listEndpointsOfKeptSwitches(withSwitch)).containsExactly("meter");
+        assertThat(listEndpointsOfKeptSwitches(withoutSwitch)).isEmpty();
+
+        Files.writeString(master.getNetworkFile(), withSwitch);
+        assertThat(listEndpointsOfKeptSwitches(withSwitch))
+                .as("after an edit of the master copy's own file")
+                .containsExactly("meter");
+    }
+
+    private List<String> listEndpointsOfKeptSwitches(String json) throws IOException {
+        try (NetworkUpdate update = planFile(json)) {
+            return update.getEndpointsOfKeptSwitches();
+        }
+    }
+
     /** Returns once the domain has committed the drain of {@code srlg} in place of the earlier one. */
     private void restartWithDrain(String srlg) throws IOException {
         stopReplicas();

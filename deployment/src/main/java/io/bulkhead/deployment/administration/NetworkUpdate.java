@@ -20,6 +20,7 @@ import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.model.network.Contracts;
 import io.bulkhead.model.network.Inventories;
+import io.bulkhead.model.network.NetworkFile;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.nio.file.Files;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -122,6 +124,8 @@ public final class NetworkUpdate implements AutoCloseable {
             drainCheck.addChange(Set.of(), DrainCheck.collectIds(domain));
             if (isExternal.test(id)) {
                 externalDomains.add(id);
+                addExternalEndpointsOfKeptSwitches(
+                        Objects.requireNonNull(runningByGroup.get(hierarchy.getParentGroup(id))), domain);
             } else {
                 newDomains.add(InventoryNumbers.renumberDomain(domain, domain, boundary));
             }
@@ -215,6 +219,30 @@ public final class NetworkUpdate implements AutoCloseable {
                 .filter(endpoint ->
                         switches.contains(endpoint.getSwitchNumber()) && !endpoints.contains(endpoint.getId()))
                 .forEach(endpoint -> endpointsOfKeptSwitches.add(endpoint.getId()));
+    }
+
+    /** No group of this deployment knows an external endpoint's switch, so it stays unless the network file shows its removal. */
+    private void addExternalEndpointsOfKeptSwitches(ParentInventory running, DomainInventory next) throws IOException {
+        if (running.getDomainsList().stream().noneMatch(child -> child.getId().equals(next.getId()))) {
+            return;
+        }
+        Set<String> leaving = new TreeSet<>(DomainBoundary.extract(running, next.getId(), "", List.of())
+                .endpoints()
+                .keySet());
+        next.getEndpointsList().forEach(endpoint -> leaving.remove(endpoint.getId()));
+        if (!leaving.isEmpty() && Files.exists(deployment.getNetworkFile())) {
+            Set<String> switches =
+                    next.getSwitchesList().stream().map(SwitchEntry::getId).collect(Collectors.toSet());
+            NetworkFile.read(deployment.getNetworkFile()).endpoints().stream()
+                    .filter(endpoint -> !switches.contains(endpoint.switchId()))
+                    .forEach(endpoint -> leaving.remove(endpoint.id()));
+        }
+        endpointsOfKeptSwitches.addAll(leaving);
+    }
+
+    /** Returns the endpoints whose removal completes no pending delete. */
+    public List<String> getEndpointsOfKeptSwitches() {
+        return Collections.unmodifiableList(endpointsOfKeptSwitches);
     }
 
     public DomainInventory fetchDomainInventory(String domain) throws IOException {
