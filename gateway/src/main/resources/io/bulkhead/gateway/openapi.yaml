@@ -797,7 +797,7 @@ components:
       name: domain
       in: query
       schema: {type: string}
-      description: Required for a switch, an interior link or a private SRLG. The request then goes to that domain.
+      description: Required for a switch, an interior link or a private SRLG. The request then goes to that domain. For a link between two domains of one region, or optionally for such a domain, it is the region.
     Cursor: {name: cursor, in: query, schema: {type: string}, description: The `next_cursor` of the previous page.}
     IncludeDeleted: {name: include_deleted, in: query, schema: {type: boolean, default: false}}
     StateFilter: {name: state, in: query, schema: {$ref: "#/components/schemas/FlowState"}}

@@ -2,6 +2,7 @@ package io.bulkhead.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Clock;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,23 @@ class OperationsApiTest extends GatewayTestBase {
         assertThat(cluster.send("DELETE", path, "").getStatus()).isEqualTo(204);
         assertProblem(cluster.send("GET", path, ""), 404, "id", "west-core");
         assertThat(listValues("/v1/audit", "entries", "action")).containsExactly("link.undrain", "link.drain");
+    }
+
+    /** The list of drains gives the region as such a drain's domain, and the console passes that on. */
+    @Test
+    void acceptsTheRegionOfADrainedDomain() throws Exception {
+        cluster.parent.addSilentRegion(1, "member");
+        int index = cluster.startGateway(Clock.systemUTC(), TestCluster.TIMEOUT);
+
+        assertThat(cluster.sendRequest(
+                                index, TestCluster.ADMIN_TOKEN, "DELETE", "/v1/drains/domain/member?domain=core", "")
+                        .getStatus())
+                .isEqualTo(204);
+        assertProblem(
+                cluster.sendRequest(index, TestCluster.ADMIN_TOKEN, "DELETE", "/v1/drains/domain/west?domain=core", ""),
+                404,
+                "domain",
+                "core");
     }
 
     @Test

@@ -28,18 +28,17 @@ record Target(
                 .setId(request.getPathId("id"))
                 .build();
         String domain = request.findParameter("domain");
-        if (domain != null && inventory.listRegionIds().contains(domain) && element.getKind() == Element.Kind.LINK) {
+        String region = element.getKind() == Element.Kind.DOMAIN ? inventory.findRegionId(element.getId()) : null;
+        if (domain != null
+                && (domain.equals(region)
+                        || (element.getKind() == Element.Kind.LINK
+                                && inventory.listRegionIds().contains(domain)))) {
             return new Target(element, null, domain);
         }
         if (domain != null && !inventory.listAllDomainIds().contains(domain)) {
             throw ProblemException.forField(404, "domain", domain, "is not a known domain");
         }
-        return new Target(
-                element,
-                domain,
-                domain == null && element.getKind() == Element.Kind.DOMAIN
-                        ? inventory.findRegionId(element.getId())
-                        : null);
+        return new Target(element, domain, domain == null ? region : null);
     }
 
     boolean isInInventory(InventoryIndex index) {
