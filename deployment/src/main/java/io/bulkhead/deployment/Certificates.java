@@ -6,6 +6,7 @@ import io.bulkhead.transport.CertificateAuthority;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.PemFiles;
 import io.bulkhead.transport.PrivateFiles;
+import io.bulkhead.transport.RevocationLists;
 import io.bulkhead.transport.Role;
 import io.bulkhead.transport.SigningRequests;
 import java.io.IOException;
@@ -15,12 +16,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.PublicKey;
 import java.security.cert.CertificateParsingException;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -100,8 +103,10 @@ public record Certificates(Deployment deployment) {
         for (X509Certificate issued : deployment.openAuthority().listIssued()) {
             latestSerialNumbers.merge(getIdentity(issued), issued.getSerialNumber(), BigInteger::max);
         }
-        List<Identity> revoked = revokeMatching(issued -> !latestSerialNumbers.containsValue(issued.getSerialNumber()));
-        for (Identity identity : revoked) {
+        CertificateAuthority.Revocation revocation = deployment
+                .openAuthority()
+                .prepareRevocation(issued -> !latestSerialNumbers.containsValue(issued.getSerialNumber()));
+        for (Identity identity : listIdentities(revocation)) {
             Path keyFile = getDirectory(identity.name()).resolve(PemFiles.KEY);
             if (identity.role() == Role.SWITCH && Files.exists(keyFile)) {
                 // Open vSwitch ignores a new certificate that arrived after its key, until the key's file changes
@@ -109,7 +114,7 @@ public record Certificates(Deployment deployment) {
                 PrivateFiles.write(keyFile, (Files.readString(keyFile) + "\n").getBytes(US_ASCII));
             }
         }
-        return revoked;
+        return applyRevocation(revocation);
     }
 
     /**
@@ -178,20 +183,54 @@ public record Certificates(Deployment deployment) {
             Role role = SigningRequests.read(deployment.getRequestFile(process))
                     .identity()
                     .role();
-            for (String name : List.of(PemFiles.AUTHORITY, PemFiles.REVOCATIONS, PemFiles.CERTIFICATE)) {
+            installRevocations(source, directory);
+            for (String name : List.of(PemFiles.AUTHORITY, PemFiles.CERTIFICATE)) {
                 // The switches trust the domain's OpenFlow authority instead.
                 if (!name.equals(PemFiles.AUTHORITY) || role != Role.SWITCH || !Files.exists(directory.resolve(name))) {
                     PrivateFiles.write(directory.resolve(name), Files.readAllBytes(source.resolve(name)));
                 }
             }
+            certifyForSwitches(process);
+        }
+        replaceAuthorities(superseded);
+        // This ends a request, so it comes last: the repeat of an interrupted command then does all of the above.
+        for (String process : processes) {
+            Path directory = getDirectory(process);
             Files.move(
                     directory.resolve(PemFiles.NEXT_KEY),
                     directory.resolve(PemFiles.KEY),
                     StandardCopyOption.ATOMIC_MOVE);
-            certifyForSwitches(process);
         }
-        replaceAuthorities(superseded);
         return processes;
+    }
+
+    /**
+     * The list in {@code source} may predate a revocation that some process has, or bring one that the others lack. So
+     * {@code target}, and each process with an older list of the same authority, gets the latest.
+     */
+    private void installRevocations(Path source, Path target) throws IOException {
+        X509Certificate authority = PemFiles.readCertificate(source.resolve(PemFiles.AUTHORITY));
+        Path latestFile = source.resolve(PemFiles.REVOCATIONS);
+        X509CRL latest = PemFiles.readRevocations(latestFile);
+        Map<Path, X509CRL> lists = new LinkedHashMap<>();
+        for (String process : deployment.listProcessNames()) {
+            Path file = getDirectory(process).resolve(PemFiles.REVOCATIONS);
+            X509CRL list = Files.exists(file) ? PemFiles.readRevocations(file) : null;
+            if (list != null && RevocationLists.isSignedBy(list, authority)) {
+                lists.put(file, list);
+                if (RevocationLists.supersedes(list, latest)) {
+                    latestFile = file;
+                    latest = list;
+                }
+            }
+        }
+        byte[] content = Files.readAllBytes(latestFile);
+        PrivateFiles.write(target.resolve(PemFiles.REVOCATIONS), content);
+        for (Map.Entry<Path, X509CRL> entry : lists.entrySet()) {
+            if (RevocationLists.supersedes(latest, entry.getValue())) {
+                PrivateFiles.write(entry.getKey(), content);
+            }
+        }
     }
 
     /** Skips the certificates that an earlier {@link #sign} has left in {@code signed}. */
@@ -235,15 +274,22 @@ public record Certificates(Deployment deployment) {
     }
 
     private List<Identity> revokeMatching(Predicate<X509Certificate> selector) throws IOException {
-        CertificateAuthority authority = deployment.openAuthority();
-        List<X509Certificate> revoked = authority.revokeCertificates(selector);
+        return applyRevocation(deployment.openAuthority().prepareRevocation(selector));
+    }
+
+    /** The authority's own list changes last, so that the repeat of an interrupted command finds the same certificates. */
+    private List<Identity> applyRevocation(CertificateAuthority.Revocation revocation) throws IOException {
         for (String process : deployment.listProcessNames()) {
-            authority.copyRevocations(getDirectory(process));
+            revocation.writeList(getDirectory(process));
         }
-        List<Identity> identities =
-                revoked.stream().map(Certificates::getIdentity).toList();
+        List<Identity> identities = listIdentities(revocation);
         replaceAuthorities(identities);
+        deployment.openAuthority().commitRevocation(revocation);
         return identities;
+    }
+
+    private static List<Identity> listIdentities(CertificateAuthority.Revocation revocation) {
+        return revocation.certificates().stream().map(Certificates::getIdentity).toList();
     }
 
     private void replaceAuthorities(List<Identity> identities) throws IOException {

@@ -30,6 +30,7 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
+import org.bouncycastle.cert.X509CRLHolder;
 import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
@@ -53,6 +54,13 @@ public final class CertificateAuthority {
 
     private static final int MAX_SUCCESSION_LENGTH = 4;
     private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** A signed revocation list, and the {@code certificates} that it adds to the previous one. */
+    public record Revocation(List<X509Certificate> certificates, X509CRLHolder list) {
+        public void writeList(Path outputDirectory) throws IOException {
+            PemFiles.write(outputDirectory.resolve(PemFiles.REVOCATIONS), "X509 CRL", list.getEncoded());
+        }
+    }
 
     private final Path directory;
     private final X509Certificate certificate;
@@ -92,7 +100,8 @@ public final class CertificateAuthority {
         PemFiles.write(directory.resolve(PemFiles.AUTHORITY), "CERTIFICATE", encoded);
         PrivateFiles.createDirectories(directory.resolve(ISSUED_DIRECTORY));
         CertificateAuthority authority = new CertificateAuthority(directory);
-        authority.writeRevocations(new JcaX509v2CRLBuilder(subject, Date.from(Instant.now())));
+        authority.commitRevocation(new Revocation(
+                List.of(), authority.signRevocations(new JcaX509v2CRLBuilder(subject, Date.from(Instant.now())))));
         return authority;
     }
 
@@ -155,8 +164,8 @@ public final class CertificateAuthority {
         writeChain(outputFile, issued.getEncoded());
     }
 
-    /** Adds the issued certificates that match {@code selector} to the revocation list, and returns the new ones. */
-    public List<X509Certificate> revokeCertificates(Predicate<X509Certificate> selector) throws IOException {
+    /** Returns a list that also has the issued certificates that match {@code selector}. Nothing is written yet. */
+    public Revocation prepareRevocation(Predicate<X509Certificate> selector) throws IOException {
         X509CRL previous = PemFiles.readRevocations(directory.resolve(PemFiles.REVOCATIONS));
         Date now = Date.from(Instant.now());
         X509v2CRLBuilder builder = new JcaX509v2CRLBuilder(certificate.getSubjectX500Principal(), now);
@@ -169,8 +178,11 @@ public final class CertificateAuthority {
                 .filter(issued -> selector.test(issued) && !previous.isRevoked(issued))
                 .toList();
         revoked.forEach(issued -> builder.addCRLEntry(issued.getSerialNumber(), now, CRLReason.unspecified));
-        writeRevocations(builder);
-        return revoked;
+        return new Revocation(revoked, signRevocations(builder));
+    }
+
+    public void commitRevocation(Revocation revocation) throws IOException {
+        revocation.writeList(directory);
     }
 
     /** Returns every certificate that was ever issued. A later one has a higher serial number. */
@@ -238,9 +250,8 @@ public final class CertificateAuthority {
         PrivateFiles.write(outputDirectory.resolve(name), Files.readAllBytes(directory.resolve(name)));
     }
 
-    private void writeRevocations(X509v2CRLBuilder builder) throws IOException {
-        byte[] encoded = builder.build(SigningRequests.createSigner(key)).getEncoded();
-        PemFiles.write(directory.resolve(PemFiles.REVOCATIONS), "X509 CRL", encoded);
+    private X509CRLHolder signRevocations(X509v2CRLBuilder builder) throws IOException {
+        return builder.build(SigningRequests.createSigner(key));
     }
 
     private static BigInteger createSerialNumber() {

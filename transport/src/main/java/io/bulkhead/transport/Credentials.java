@@ -193,6 +193,12 @@ public final class Credentials implements AutoCloseable {
             if (!reloaded.getIdentity().equals(getIdentity())) {
                 throw new IOException("the certificate names " + reloaded.getIdentity() + ", not " + getIdentity());
             }
+            if (RevocationLists.supersedes(material.revocations(), reloaded.revocations())) {
+                LOG.warn(
+                        "Keeping the previous revocation list, because {} is older; replace it before a restart",
+                        directory.resolve(PemFiles.REVOCATIONS));
+                reloaded = reloaded.withRevocations(material.revocations());
+            }
             if (!reloaded.revocations().equals(material.revocations())) {
                 settledNs = System.nanoTime() + REVOCATION_SETTLING_NS;
             }

@@ -53,6 +53,10 @@ record KeyMaterial(
         return material;
     }
 
+    KeyMaterial withRevocations(X509CRL list) {
+        return new KeyMaterial(authority, list, certificate, openFlowChain, key);
+    }
+
     Identity getIdentity() {
         return Identity.fromSubject(certificate.getSubjectX500Principal());
     }

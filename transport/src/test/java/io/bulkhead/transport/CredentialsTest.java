@@ -26,6 +26,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
@@ -116,8 +117,7 @@ final class CredentialsTest {
         RecordingListener client = network.connect(CHILD);
         network.server.awaitConnection();
 
-        network.authority.revokeCertificates(
-                issued -> issued.getSubjectX500Principal().equals(CHILD.toSubject()));
+        revokeCertificates(issued -> issued.getSubjectX500Principal().equals(CHILD.toSubject()));
         network.authority.copyRevocations(network.getDirectory(PARENT));
         await().during(SEVERAL_RETRIES).until(network.server.openConnections::isEmpty);
         assertThat(network.server.peers).hasSize(1);
@@ -151,8 +151,7 @@ final class CredentialsTest {
             socket.setSoTimeout(15_000);
             socket.startHandshake();
 
-            network.authority.revokeCertificates(
-                    issued -> issued.getSubjectX500Principal().equals(CHILD.toSubject()));
+            revokeCertificates(issued -> issued.getSubjectX500Principal().equals(CHILD.toSubject()));
             network.authority.copyRevocations(network.getDirectory(replica));
 
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
@@ -167,7 +166,7 @@ final class CredentialsTest {
         Files.setLastModifiedTime(Files.writeString(file, "unreadable"), modificationTime);
         Thread.sleep(3_000);
 
-        network.authority.revokeCertificates(issued -> true);
+        revokeCertificates(issued -> true);
         Path staging = root.resolve("staging");
         network.authority.copyRevocations(staging);
         Files.move(
@@ -180,6 +179,25 @@ final class CredentialsTest {
                         .getMaterial()
                         .revocations()
                         .isRevoked(credentials.getMaterial().certificate()));
+    }
+
+    @Test
+    void olderRevocationListUndoesNoRevocationAndBlocksNoRotation() throws IOException {
+        Path signed = root.resolve("signed");
+        network.authority.issueCredentials(CHILD, List.of(), signed);
+        X509Certificate revoked =
+                PemFiles.readCertificate(network.getDirectory(PARENT).resolve(PemFiles.CERTIFICATE));
+        revokeCertificates(revoked::equals);
+        Credentials credentials = network.issueCredentials(CHILD);
+        X509Certificate previous = credentials.getCertificate();
+
+        for (String name : List.of(PemFiles.REVOCATIONS, PemFiles.CERTIFICATE, PemFiles.KEY)) {
+            PrivateFiles.write(network.getDirectory(CHILD).resolve(name), Files.readAllBytes(signed.resolve(name)));
+        }
+
+        await().atMost(TestNetwork.REACTION_TIMEOUT)
+                .until(() -> !credentials.getCertificate().equals(previous));
+        assertThat(credentials.getMaterial().isRevoked(revoked)).isTrue();
     }
 
     @Test
@@ -215,7 +233,7 @@ final class CredentialsTest {
         List<String> sent = new ArrayList<>();
 
         exchangeMessages(List.of(clientEnd, serverEnd), sent, Duration.ofSeconds(5));
-        network.authority.revokeCertificates(superseded::contains);
+        revokeCertificates(superseded::contains);
         network.authority.copyRevocations(network.getDirectory(CHILD));
         network.authority.copyRevocations(network.getDirectory(PARENT));
         exchangeMessages(List.of(clientEnd, serverEnd), sent, Duration.ofSeconds(3));
@@ -223,10 +241,13 @@ final class CredentialsTest {
         assertThat(network.server.openConnections).containsExactly(serverEnd);
         await().until(() -> List.copyOf(client.messages).equals(sent)
                 && List.copyOf(network.server.messages).equals(sent));
-        network.authority.revokeCertificates(
-                issued -> issued.getSubjectX500Principal().equals(CHILD.toSubject()));
+        revokeCertificates(issued -> issued.getSubjectX500Principal().equals(CHILD.toSubject()));
         network.authority.copyRevocations(network.getDirectory(PARENT));
         await().atMost(TestNetwork.REACTION_TIMEOUT).until(network.server.openConnections::isEmpty);
+    }
+
+    private void revokeCertificates(Predicate<X509Certificate> selector) throws IOException {
+        network.authority.commitRevocation(network.authority.prepareRevocation(selector));
     }
 
     private static void exchangeMessages(List<Connection<StringValue>> ends, List<String> sent, Duration duration)
