@@ -37,6 +37,8 @@ final class FlowCsv {
     /** A title has hardly a valid cell in these columns, and a flow with a typing error still has several. */
     private static final Set<String> TYPED_FIELDS = Set.of("protocol", "port", "bandwidth_kbps", "max_latency_us");
 
+    private static final int MIN_TYPED_CELL_COUNT = 2;
+
     private record Header(List<String> linesAbove, String line, String delimiter) {}
 
     private final FlowSheet sheet;
@@ -98,13 +100,18 @@ final class FlowCsv {
         try (CSVParser parser =
                 CSVParser.parse(new SequenceReader(new StringReader(header.line() + "\n"), reader), format)) {
             for (Iterator<CSVRecord> records = parser.iterator(); records.hasNext(); ) {
-                List<String> cells = stripCells(records.next());
+                CSVRecord record = records.next();
+                List<String> cells = stripCells(record.toList());
                 long rowLineNumber = lineNumber;
                 lineNumber = skippedLineCount + parser.getCurrentLineNumber() + 1;
                 if (headings.isEmpty()) {
                     readHeader(rowLineNumber, cells);
                     rejectFlowsAbove(header, format);
-                } else if (!cells.equals(headings) && !cells.stream().allMatch(String::isEmpty)) {
+                }
+                if (rejectQuotedFlows(rowLineNumber, record, header.delimiter())) {
+                    break;
+                }
+                if (!cells.equals(headings) && !cells.stream().allMatch(String::isEmpty)) {
                     if (!hasFinalLineEnd && cells.size() < headings.size() && !records.hasNext()) {
                         sheet.addError(
                                 rowLineNumber,
@@ -127,7 +134,8 @@ final class FlowCsv {
                 format.builder().setLenientEof(true).setTrailingData(true).get();
         for (int index = 0; index < header.linesAbove().size(); index++) {
             try (CSVParser parser = CSVParser.parse(header.linesAbove().get(index), lenientFormat)) {
-                if (parser.stream().anyMatch(record -> countTypedCells(stripCells(record)) >= 2)) {
+                if (parser.stream()
+                        .anyMatch(record -> resemblesFlow(streamTypedIndexes(stripCells(record.toList()), 0)))) {
                     sheet.addError(
                             index + 1,
                             "this flow is above the header, which is on line "
@@ -137,12 +145,44 @@ final class FlowCsv {
         }
     }
 
-    private long countTypedCells(List<String> cells) {
-        return columnsByIndex.entrySet().stream()
-                .filter(entry -> entry.getKey() < cells.size()
-                        && TYPED_FIELDS.contains(entry.getValue().field().getName())
-                        && isValidCell(entry.getValue(), cells.get(entry.getKey())))
-                .count();
+    /** Two stray quotes in different rows form one valid cell, which hides the rows between them. Returns whether it found one. */
+    private boolean rejectQuotedFlows(long lineNumber, CSVRecord record, String delimiter) {
+        for (int index = 0; index < record.size(); index++) {
+            if (containsFlow(record.get(index), index, delimiter)) {
+                sheet.addFatalError(
+                        lineNumber,
+                        "the quote in column " + (index + 1) + " opens a cell that spans several lines and contains a"
+                                + " flow's values; remove the stray quotes, or quote their cells and double them");
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Without its quotes, the first line of {@code cell} would continue its row, and each other line would start a row. */
+    private boolean containsFlow(String cell, int columnIndex, String delimiter) {
+        if (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {
+            return false;
+        }
+        List<String> lines = cell.lines().toList();
+        return resemblesFlow(IntStream.range(0, lines.size())
+                .flatMap(index -> streamTypedIndexes(
+                        stripCells(List.of(lines.get(index).split(Pattern.quote(delimiter), -1))),
+                        index == 0 ? columnIndex : 0)));
+    }
+
+    private static boolean resemblesFlow(IntStream typedIndexes) {
+        return typedIndexes.distinct().limit(MIN_TYPED_CELL_COUNT).count() == MIN_TYPED_CELL_COUNT;
+    }
+
+    /** Returns the columns of {@link #TYPED_FIELDS} that have a valid cell, if {@code cells} start in column {@code startIndex}. */
+    private IntStream streamTypedIndexes(List<String> cells, int startIndex) {
+        return IntStream.range(startIndex, startIndex + cells.size()).filter(index -> {
+            FlowColumn column = columnsByIndex.get(index);
+            return column != null
+                    && TYPED_FIELDS.contains(column.field().getName())
+                    && isValidCell(column, cells.get(index - startIndex));
+        });
     }
 
     private static boolean isValidCell(FlowColumn column, String cell) {
@@ -285,8 +325,8 @@ final class FlowCsv {
         }
     }
 
-    private static List<String> stripCells(CSVRecord record) {
-        return record.stream()
+    private static List<String> stripCells(List<String> cells) {
+        return cells.stream()
                 .map(cell -> SURROUNDING_SPACE.matcher(cell).replaceAll(""))
                 .toList();
     }

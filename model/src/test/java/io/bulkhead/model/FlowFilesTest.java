@@ -122,6 +122,50 @@ class FlowFilesTest {
                 .startsWith("line 2: this flow is above the header, which is on line 3");
     }
 
+    static Stream<String> listSheetsWithStrayQuotes() {
+        String dittoMarks = REQUIRED_HEADER + ",# notes\nf1,a,b,udp,1,2,3,\"\nf2,a,b,udp,2,2,3,\"\n";
+        return Stream.of(
+                dittoMarks,
+                dittoMarks.replace(',', '\t'),
+                dittoMarks.replace('\n', '\r'),
+                dittoMarks.replace("\n", "\r\n"),
+                dittoMarks.replace("# notes", "description"),
+                REQUIRED_HEADER + ",notes\nf1,a,b,udp,1,2,3,\"Main\nf2,a,b,upd,2,2,3,x\nf3,a,b,udp,3,2,3,rack 19\"",
+                "notes," + REQUIRED_HEADER + "\n\",f1,a,b,udp,1,2,3\n\",f2,a,b,udp,2,2,3\n",
+                "id,source,destination,bandwidth_kbps,notes,max_latency_us,protocol,port\n"
+                        + "f1,a,b,2,\",3,,\nf2,a,b,2,\",3,udp,2\n",
+                "Title\n" + REQUIRED_HEADER + ",\"notes\nf1,a,b,udp,1,2,3,19\"\nf2,a,b,udp,2,2,3,\n");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSheetsWithStrayQuotes")
+    void rejectsCellThatContainsFlow(String text) throws IOException {
+        FlowSheet sheet = parseSheet(text, Format.CSV);
+
+        assertThat(sheet.getRows()).isEmpty();
+        assertThat(sheet.hasUnreadRows()).isTrue();
+        assertThat(sheet.getErrors()).singleElement().asString().matches("line 2: the quote in column [158] opens .*");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,port,bandwidth_kbps,notes,max_latency_us,priority,protocol,source,destination\n"
+                        + "f1,1,2,\"two\nlines\",3,4,udp,a,b\n",
+                "id,port,notes,source,destination,protocol,bandwidth_kbps,max_latency_us\n"
+                        + "f1,1,\"racks:\nnorth, 12\nsouth, 14\",a,b,udp,2,3\n",
+                "id,source,destination,protocol,port,bandwidth_kbps,max_latency_us,description,exclude_domains\n"
+                        + "f1,a,b,udp,1,2,3,\"Feeder 1, bay 2,\r\n19\"\" rack, row 4\",\"c1,\nc2\"\n",
+                "description,id,source,destination,protocol,port,bandwidth_kbps,max_latency_us\n"
+                        + "\"was,f0,a,b,udp,1,2,3\",f1,a,b,udp,1,2,3\n"
+            })
+    void acceptsQuotedCellWithLineBreaksOrDelimiters(String text) throws IOException {
+        FlowSheet sheet = parseSheet(text, Format.CSV);
+
+        assertThat(sheet.getErrors()).isEmpty();
+        assertThat(sheet.getRows()).extracting(row -> row.spec().getId()).containsExactly("f1");
+    }
+
     @Test
     void rejectsTruncatedLastRow() throws IOException {
         FlowSheet sheet = parseSheet(HEADER + "f0,a,b,udp,1,2,3\n" + ROW.substring(0, ROW.indexOf("00,6")), Format.CSV);
