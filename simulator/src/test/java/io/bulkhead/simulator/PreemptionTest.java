@@ -232,6 +232,45 @@ class PreemptionTest {
         assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(urgent))).isLessThan(3_000);
     }
 
+    /** The disconnected flow fits in b, but never in c. The withdrawal of the victim, which ends in c, wakes its trial. */
+    @Test
+    void futileTrialOfADisconnectedFlowDoesNotEndAMoreUrgentOne() {
+        start(false, "0/1000 b", "0/100 c", "200 a b e", "200 s b c t", "100 s t", "200 u b v");
+        FlowSpec victim = installFlow(createFlow("a", "c", 900, 0)
+                .setDestination(getEndpointId("c", 0))
+                .setPreemptible(true));
+        FlowSpec ordinary = installFlow(createFlow("c", "c", 100, 0));
+        FlowSpec disconnected = installFlow(createFlow("s", "t", 100, 1));
+        FlowSpec competitor = fixture.putFlow(createFlow("u", "v", 900, 0), 0);
+        fixture.cutLink("s-t");
+        fixture.runForMs(10_000);
+        checkState(!fixture.isForwarding(disconnected)
+                && !fixture.isForwarding(competitor)
+                && fixture.isForwarding(victim));
+        fixture.cluster.getGroup("a").setMessageDelay(30 * MS);
+
+        FlowSpec urgent = fixture.putFlow(createFlow("a", "e", 1_000, URGENT), 3_000);
+
+        assertInstalled(urgent);
+        assertInstalled(ordinary);
+    }
+
+    @Test
+    void victimOfAnEndedTrialIsNotInstalledWhileItsWithdrawalIsUnderWay() {
+        start(false, "0/1000 b", "200 a b e", "200 s b t");
+        FlowSpec victim = installFlow(createFlow("s", "t", 1_000, 0).setPreemptible(true));
+        fixture.cluster.getGroup("s").setMessageDelay(200 * MS);
+        FlowSpec urgent = fixture.putFlow(createFlow("a", "e", 1_000, URGENT), 0);
+        fixture.measureMsUntil(() -> fixture.getRecord(victim).getState() == FlowState.REFUSED);
+        fixture.deleteFlow(urgent, 0);
+
+        fixture.measureMsUntil(() -> !fixture.isForwarding(victim));
+
+        assertThat(fixture.getRecord(victim).getState()).isNotEqualTo(FlowState.INSTALLED);
+        fixture.runForMs(5_000);
+        assertInstalled(victim);
+    }
+
     /** Returns a refused flow whose futile trials, which unrelated requests have caused, have reached the longest delay. */
     private FlowSpec putFlowWithLongDelay(int bandwidthKbps) {
         installFlow(createFlow("e", "e", 1, 0).setPreemptible(true));

@@ -17,7 +17,6 @@ import io.bulkhead.protocol.DisjointLegs;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.routing.BoundaryTopology;
-import io.bulkhead.routing.Ranks;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -93,14 +92,12 @@ final class Trial extends Demand {
     /** Otherwise, only flows up to this priority are credited. */
     private int maxPriority;
 
-    Trial(long key, Flow flow, TrialBudget.Account account, BitSet lastResorts, long nowNs) {
+    Trial(long key, Flow flow, TrialBudget.Account account, int rank, BitSet lastResorts, long nowNs) {
         super(
                 key,
                 flow.getReverse() == null ? 0 : key + 1,
                 flow.getSpec().getBandwidthKbps(),
-                Ranks.computeRank(
-                        flow.isDisconnected() ? Ranks.Urgency.DISCONNECTED : Ranks.Urgency.REQUESTED,
-                        flow.getPriority()),
+                rank,
                 flow.source.getDomain(),
                 flow.destination.getDomain());
         this.key = key;

@@ -8,6 +8,7 @@ import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.Ranks;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -210,6 +211,15 @@ final class TrialQueue {
         entry.isOutdated = false;
         entry.seenVersion = parent.changes().getVersion();
         return new Turn(entry.flow, account);
+    }
+
+    /** Another trial's victims wake the trials that keep failing. Those must not displace its holds, unless by their priority. */
+    int computeRank(Flow flow) {
+        Entry entry = entries.get(flow);
+        boolean keepsFailing = entry != null && (entry.isRepeated || entry.futileCount > MAX_PROMPT_RETRY_COUNT);
+        return Ranks.computeRank(
+                flow.isDisconnected() && !keepsFailing ? Ranks.Urgency.DISCONNECTED : Ranks.Urgency.REQUESTED,
+                flow.getPriority());
     }
 
     /** Returns the domains of the flow's previous trial, of which one may have lied. */

@@ -93,7 +93,7 @@ final class TrialRunner implements Allocator.Listener<Trial> {
         lastResorts.or(queue.getPreviousDomains(flow));
         lastResorts.clear(flow.source.getDomain());
         lastResorts.clear(flow.destination.getDomain());
-        Trial trial = new Trial(nextKey, flow, account, lastResorts, nowNs);
+        Trial trial = new Trial(nextKey, flow, account, queue.computeRank(flow), lastResorts, nowNs);
         nextKey += 2;
 
         trials.put(flow, trial);
