@@ -4,6 +4,7 @@ import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.FlowAnnotation;
 import io.bulkhead.protocol.FlowHealth;
@@ -346,6 +347,10 @@ public final class Flow {
 
     public boolean isCompliant() {
         if (pathsRevision != revision || livePaths.isEmpty() || !isAligned() || hasInvalidPath()) {
+            return false;
+        }
+        // A victim's paths stay live until its source has confirmed their withdrawal.
+        if (refusal != null && refusal.getReason() == RefusalReason.PREEMPTED && findAwaitedDirection() != null) {
             return false;
         }
         Path active = livePaths.get(0);
