@@ -148,6 +148,7 @@ public final class ControllerProcess extends ReplicaProcess {
                 peers,
                 directory.getDataDirectory(),
                 credentials.createJdkContext(peer -> peer.isControllerOf(config.group())),
-                credentials::getCertificate);
+                credentials::getCertificate,
+                config.isDomain());
     }
 }

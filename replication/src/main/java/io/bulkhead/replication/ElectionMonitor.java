@@ -52,6 +52,7 @@ final class ElectionMonitor {
     private final DiskWatchdog watchdog;
     private final Leadership leadership;
     private final ReplicaDirectory directory;
+    private final boolean startsAtClockTerm;
     private final PeerPoller poller;
     private final Semaphore wakeSignal = new Semaphore(0);
     private final long startNs = System.nanoTime();
@@ -76,6 +77,7 @@ final class ElectionMonitor {
             DiskWatchdog watchdog,
             Leadership leadership,
             ReplicaDirectory directory,
+            boolean startsAtClockTerm,
             Executor executor) {
         this.division = division;
         this.info = division.getInfo();
@@ -87,6 +89,7 @@ final class ElectionMonitor {
         this.watchdog = watchdog;
         this.leadership = leadership;
         this.directory = directory;
+        this.startsAtClockTerm = startsAtClockTerm;
         this.poller = new PeerPoller(clients, executor, this::wake);
     }
 
@@ -310,6 +313,11 @@ final class ElectionMonitor {
         // Ratis would stay a candidate for ever if it could not write its vote.
         directory.checkWritable();
         long term = Math.max(ownTerm, adoptHighestTerm(states.values()));
+        if (startsAtClockTerm && lastEntry.equals(PeerState.EMPTY_LOG)) {
+            // As in skipUnknownTerms, but in whole seconds, so that simultaneous candidates stand in one term.
+            term = Math.max(term, TimeUnit.SECONDS.toMicros(Instant.now().getEpochSecond()));
+            RatisInternals.becomeFollower(division, term);
+        }
         LOGGER.info(
                 "Standing for election in term {}; a leader may be silent for {} ms",
                 term + 1,

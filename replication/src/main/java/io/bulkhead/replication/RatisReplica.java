@@ -121,7 +121,15 @@ final class RatisReplica implements Replica {
             throw e;
         }
         monitor = new ElectionMonitor(
-                division, clients.values(), gate, failureDetector, watchdog, leadership, directory, threads);
+                division,
+                clients.values(),
+                gate,
+                failureDetector,
+                watchdog,
+                leadership,
+                directory,
+                config.startsAtClockTerm(),
+                threads);
         transfer = new LeadershipTransfer(division, clients, monitor, failureDetector, threads);
     }
 

@@ -16,6 +16,8 @@ import javax.net.ssl.SSLContext;
  * @param directory where this replica alone keeps its log and snapshots; created if absent
  * @param sslContext holds this replica's key and certificate, and trusts the deployment's certificate authority
  * @param certificate identifies what {@code sslContext} presents now; connections are renewed when it changes
+ * @param startsAtClockTerm a group without any log takes its first term from the clock, so that a former log which returns
+ *     is recognized. Not for an application that reads a high term as a restore.
  */
 public record ReplicaConfig(
         String groupId,
@@ -24,7 +26,8 @@ public record ReplicaConfig(
         List<Member> peers,
         Path directory,
         SSLContext sslContext,
-        Supplier<?> certificate) {
+        Supplier<?> certificate,
+        boolean startsAtClockTerm) {
     public ReplicaConfig {
         peers = List.copyOf(peers);
         if (peers.stream()

@@ -8,7 +8,7 @@
  * for their term and last entry. It then votes only in later terms, and only for a candidate whose log reaches the
  * highest last entry. After an orderly stop one peer's answer can suffice, because that peer keeps the replica's last
  * position in memory. Forced recovery and a restore raise the term to the time in microseconds, so no term is used
- * twice.
+ * twice. So does the first election of a domain whose disks are all empty.
  *
  * <p><b>Elections.</b> Followers look for a leader at once when its connection closes, and otherwise after a silence
  * whose limit grows with the recent jitter and their own scheduling delay. On an overloaded machine, failover is thus

@@ -155,7 +155,8 @@ class ReplicaTest extends GroupFixture {
                         config.peers(),
                         config.directory(),
                         config.sslContext(),
-                        config.certificate()),
+                        config.certificate(),
+                        config.startsAtClockTerm()),
                 TestGroup.TUNING);
 
         assertThatThrownBy(other::start).hasMessageContaining("is in use");

@@ -37,6 +37,10 @@ final class TestGroup {
     private final Map<Long, String> committedValues = new TreeMap<>();
 
     TestGroup(Path directory, int size, Tuning tuning) throws Exception {
+        this(directory, size, tuning, false);
+    }
+
+    TestGroup(Path directory, int size, Tuning tuning, boolean startsAtClockTerm) throws Exception {
         List<InetSocketAddress> addresses = new ArrayList<>();
         for (int i = 0; i < size; i++) {
             addresses.add(new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.allocatePort()));
@@ -59,7 +63,8 @@ final class TestGroup {
                             peers,
                             directory.resolve(id),
                             authority.createContext(id),
-                            () -> certificates.getOrDefault(id, 0)),
+                            () -> certificates.getOrDefault(id, 0),
+                            startsAtClockTerm),
                     tuning));
         }
     }
