@@ -13,6 +13,11 @@ public final class DeliveryRules {
     private DeliveryRules() {}
 
     public static @Nullable InvalidFieldException findError(FlowSpec spec, int hostMtu) {
+        InvalidFieldException error = findProtectionError(spec);
+        return error != null ? error : findRateError(spec, hostMtu);
+    }
+
+    public static @Nullable InvalidFieldException findProtectionError(FlowSpec spec) {
         if (FlowSpecs.isDuplicated(spec) && !spec.hasEthernet() && (spec.getPort() == 0 || spec.getAllowFragments())) {
             // The second copy of a last fragment opens a reassembly queue, and Linux drops all fragments once it has
             // too many.
@@ -21,6 +26,10 @@ public final class DeliveryRules {
                     "one_plus_one",
                     "requires ethernet, or a port without allow_fragments, since a host that gets each fragment twice loses datagrams");
         }
+        return null;
+    }
+
+    public static @Nullable InvalidFieldException findRateError(FlowSpec spec, int hostMtu) {
         long frameBits = (long) (hostMtu + FRAME_OVERHEAD_BYTES) * Byte.SIZE;
         if (frameBits <= QueueModel.MIN_BURST_KBIT * 1_000 || computeBurstBits(spec.getBandwidthKbps()) >= frameBits) {
             return null;

@@ -6,7 +6,12 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.Protection;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.Submit;
 import io.bulkhead.simulator.cluster.Group;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +50,26 @@ class DeliveryRulesTest {
 
         fixture.putFlow(request, 1_500);
         assertThat(fixture.getRecord(flow).hasDeliveryRefusal()).isFalse();
+    }
+
+    /** The parent stores this outcome for retries. A gateway's own rejection could differ between attempts. */
+    @Test
+    void parentRejectsAPutThatIsTooSlowForTheHostMtu() {
+        restartParent(9_000);
+        Submit.Builder submit = Submit.newBuilder();
+        for (int bandwidthKbps : List.of(89, 90)) {
+            submit.addChangesBuilder().setPut(fixture.createFlow("a", "e").setBandwidthKbps(bandwidthKbps));
+        }
+        List<Outcome> outcomes = new ArrayList<>();
+
+        fixture.cluster
+                .getOperator()
+                .sendRequest(
+                        GatewayMessage.newBuilder().setSubmit(submit.setDryRun(true)),
+                        reply -> outcomes.addAll(reply.getSubmitReply().getOutcomesList()));
+        fixture.runForMs(1_000);
+
+        assertThat(outcomes).map(Outcome::getCode).containsExactly(Outcome.Code.INVALID, Outcome.Code.ACCEPTED);
     }
 
     private void restartParent(int hostMtu) {

@@ -9,7 +9,6 @@ import io.bulkhead.gateway.http.ChangeSender;
 import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.http.ProblemException.Problem;
 import io.bulkhead.gateway.http.RequestObject;
-import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.DeliveryRules;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecJson;
@@ -57,12 +56,10 @@ public final class FlowChanges {
 
     private record Batch(List<BatchItem> items, Submit submit) {}
 
-    private final ParentLink parent;
     private final ChangeSender sender;
     private final SharedUsage batchBytes = new SharedUsage();
 
-    public FlowChanges(ParentLink parent, ChangeSender sender) {
-        this.parent = parent;
+    public FlowChanges(ChangeSender sender) {
         this.sender = sender;
     }
 
@@ -86,12 +83,7 @@ public final class FlowChanges {
 
     private Future<?> putFlow(ApiRequest request) {
         String id = request.getPathId("id");
-        return submitChange(
-                request,
-                id,
-                FlowChange.newBuilder()
-                        .setPut(parsePut(
-                                id, request.parseBody(), parent.getInventory().getHostMtu())));
+        return submitChange(request, id, FlowChange.newBuilder().setPut(parsePut(id, request.parseBody())));
     }
 
     private Future<?> deleteFlow(ApiRequest request) {
@@ -142,8 +134,7 @@ public final class FlowChanges {
         }
         request.requireResponseCapacity();
         batchBytes.addAmount(request.getOwner(), request.getBodyLength());
-        int hostMtu = parent.getInventory().getHostMtu();
-        return request.runOnWorker(() -> parseBatch(request.parseObject("requests", "dry_run"), hostMtu))
+        return request.runOnWorker(() -> parseBatch(request.parseObject("requests", "dry_run")))
                 .compose(batch -> sender.submitFlowChanges(request, batch.submit())
                         .<Supplier<Object>>map(
                                 (List<Outcome> outcomes) -> () -> mergeResults(batch, outcomes.iterator())))
@@ -152,7 +143,7 @@ public final class FlowChanges {
                 .compose(request::sendLargeJson);
     }
 
-    private static Batch parseBatch(RequestObject body, int hostMtu) {
+    private static Batch parseBatch(RequestObject body) {
         JsonNode requests = body.getNode("requests");
         if (!requests.isArray()) {
             throw body.createError("requests", "must be an array");
@@ -170,8 +161,7 @@ public final class FlowChanges {
             try {
                 submit.addChanges(parseChange(
                         id,
-                        new RequestObject("requests[" + items.size() + "]", entry, "op", "id", "flow", "if_revision"),
-                        hostMtu));
+                        new RequestObject("requests[" + items.size() + "]", entry, "op", "id", "flow", "if_revision")));
                 items.add(new BatchItem(id, null));
             } catch (InvalidFieldException e) {
                 items.add(new BatchItem(id, new ProblemException(400, e)));
@@ -180,10 +170,10 @@ public final class FlowChanges {
         return new Batch(items, submit.build());
     }
 
-    private static FlowChange parseChange(String id, RequestObject entry, int hostMtu) {
+    private static FlowChange parseChange(String id, RequestObject entry) {
         FlowChange.Builder change = FlowChange.newBuilder();
         switch (entry.getText("op")) {
-            case "put" -> change.setPut(parsePut(id, entry.getNode("flow"), hostMtu));
+            case "put" -> change.setPut(parsePut(id, entry.getNode("flow")));
             case "delete" -> change.setDelete(FlowSpecs.validateId("id", entry.getText("id")));
             default -> throw entry.createError("op", "must be put or delete");
         }
@@ -193,10 +183,13 @@ public final class FlowChanges {
         return change.build();
     }
 
-    /** As {@link #parseSpec}, and applies the {@link DeliveryRules}. */
-    static FlowSpec parsePut(String id, JsonNode node, int hostMtu) {
+    /**
+     * As {@link #parseSpec}, and checks the protection. A rule that depends on the inventory is left to the parent, since a retry
+     * must submit the same changes as the attempt whose outcomes it gets.
+     */
+    static FlowSpec parsePut(String id, JsonNode node) {
         FlowSpec spec = parseSpec(id, node);
-        InvalidFieldException error = DeliveryRules.findError(spec, hostMtu);
+        InvalidFieldException error = DeliveryRules.findProtectionError(spec);
         if (error != null) {
             throw error;
         }

@@ -7,7 +7,9 @@ import io.bulkhead.gateway.http.ChangeSender;
 import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.model.DeliveryRules;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.CutAssessment;
 import io.bulkhead.protocol.Element;
@@ -50,10 +52,12 @@ public final class WhatIfResource {
     }
 
     private Future<?> tryFlow(ApiRequest request) {
-        FlowSpec spec = FlowChanges.parsePut(
-                request.getPathId("id"),
-                request.parseBody(),
-                parent.getInventory().getHostMtu());
+        FlowSpec spec = FlowChanges.parsePut(request.getPathId("id"), request.parseBody());
+        InvalidFieldException error =
+                DeliveryRules.findRateError(spec, parent.getInventory().getHostMtu());
+        if (error != null) {
+            throw error;
+        }
         return sender.queueQuery(
                         request,
                         OperationQuery.newBuilder()

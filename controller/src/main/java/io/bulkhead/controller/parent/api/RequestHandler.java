@@ -11,6 +11,7 @@ import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.update.StateRecovery;
 import io.bulkhead.controller.parent.update.UpdateEngine;
+import io.bulkhead.model.DeliveryRules;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FieldErrors;
 import io.bulkhead.model.FlowOverlay;
@@ -20,6 +21,7 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.FlowWeights;
 import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.match.EndpointRules;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.DiscardOrphans;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.IngressUsage;
@@ -151,6 +153,11 @@ public final class RequestHandler {
 
     private Outcome handlePut(FlowChange change, boolean isDryRun, FlowOverlay overlay, FlowQuota quota) {
         FlowSpec spec = FlowSpecs.validate(change.getPut());
+        InvalidFieldException rateError =
+                DeliveryRules.findRateError(spec, Network.getHostMtu(topology.getInventory()));
+        if (rateError != null) {
+            throw rateError;
+        }
         checkNames(spec);
         FlowSpec stored = overlay.findById(spec.getId());
         long revision = stored == null ? 0 : getRevision(spec.getId(), overlay);
