@@ -2,7 +2,6 @@ package io.bulkhead.cli.api;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.bulkhead.client.BulkheadClient;
@@ -205,9 +204,10 @@ final class FlowImportCommand extends ApiCommand {
             throws IOException {
         Map<Row, Problem> rejections = new LinkedHashMap<>();
         int sentCount = 0;
-        for (List<Row> batch : Lists.partition(rows, BulkheadClient.MAX_BATCH_SIZE)) {
-            List<ChangeResult> results =
-                    client.submitBatch(batch.stream().map(this::createPut).toList(), false);
+        for (List<Change> changes :
+                Batches.partitionChanges(rows.stream().map(this::createPut).toList())) {
+            List<Row> batch = rows.subList(sentCount, sentCount + changes.size());
+            List<ChangeResult> results = client.submitBatch(changes, false);
             for (int index = 0; index < batch.size(); index++) {
                 Problem problem = results.get(index).problem();
                 if (problem == null) {
@@ -217,7 +217,7 @@ final class FlowImportCommand extends ApiCommand {
                 }
             }
             sentCount += batch.size();
-            if (rows.size() > BulkheadClient.MAX_BATCH_SIZE) {
+            if (rows.size() > batch.size()) {
                 printMessage("Sent " + sentCount + " of " + rows.size() + " rows");
             }
         }

@@ -1,7 +1,6 @@
 package io.bulkhead.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Lists;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Change;
 import io.bulkhead.client.ChangeResult;
@@ -89,13 +88,15 @@ final class PutValidation {
 
     /** A dry run changes nothing, so the batches are sent in parallel. */
     private static List<ChangeResult> submitDryRuns(BulkheadClient client, List<FlowSpec> specs)
-            throws InterruptedException {
+            throws IOException, InterruptedException {
         ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
         try {
-            List<Future<List<ChangeResult>>> responses = Lists.partition(specs, BulkheadClient.MAX_BATCH_SIZE).stream()
-                    .map(batch -> executor.submit(() -> client.submitBatch(
-                            batch.stream().map(Change::createPut).toList(), true)))
-                    .toList();
+            List<Future<List<ChangeResult>>> responses =
+                    Batches.partitionChanges(
+                                    specs.stream().map(Change::createPut).toList())
+                            .stream()
+                            .map(batch -> executor.submit(() -> client.submitBatch(batch, true)))
+                            .toList();
             List<ChangeResult> results = new ArrayList<>();
             for (Future<List<ChangeResult>> response : responses) {
                 results.addAll(response.get());
