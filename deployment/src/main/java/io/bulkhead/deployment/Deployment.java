@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -101,7 +102,7 @@ public record Deployment(Path root) {
     /** Writes the directories of more children of the top group, on ports that no present process uses. */
     public void addDomains(List<DomainInventory> domains, HostList hosts) throws IOException {
         readListenAddresses().values().forEach(addresses -> addresses.forEach(hosts::reserve));
-        List<Address> parents = readParentAddresses(Identity.PARENT_GROUP);
+        List<Address> parents = readParentAddresses(Identity.PARENT_GROUP, List.of());
         var parent = new DeploymentWriter.Parent(Identity.PARENT_GROUP, caller -> parents);
         DeploymentWriter writer = new DeploymentWriter(this, hosts);
         domains.forEach(domain -> writer.planDomain(domain, parent, true));
@@ -109,9 +110,11 @@ public record Deployment(Path root) {
     }
 
     public void writeBoundary(ParentInventory flat, String domain, String parentGroup) throws IOException {
-        JsonFiles.write(
-                getBoundaryFile(domain),
-                DomainBoundary.extract(flat, domain, parentGroup, readParentAddresses(parentGroup)));
+        Path file = getBoundaryFile(domain);
+        List<Address> parents = readParentAddresses(
+                parentGroup,
+                Files.exists(file) ? JsonFiles.read(file, DomainBoundary.class).parents() : List.of());
+        JsonFiles.write(file, DomainBoundary.extract(flat, domain, parentGroup, parents));
     }
 
     /** In an external domain's deployment, writes the contract that it sends to the parent's operator. */
@@ -252,10 +255,21 @@ public record Deployment(Path root) {
         return root.resolve("requests").resolve(process + ".csr");
     }
 
-    private List<Address> readParentAddresses(String group) throws IOException {
+    /**
+     * A replica may bind another host than the one that its peers dial, as behind a NAT. A child gets the latter if it has that
+     * in {@code dialed} already, since it would take a change for a move, or if the former is a wildcard.
+     */
+    private List<Address> readParentAddresses(String group, List<Address> dialed) throws IOException {
         List<Address> addresses = new ArrayList<>();
         for (String name : ProcessNames.getReplicaNames(group)) {
-            addresses.add(getProcess(name).readConfig(ControllerConfig.class).getListenAddress(Service.CHILDREN));
+            ControllerConfig config = getProcess(name).readConfig(ControllerConfig.class);
+            Address listen = config.getListenAddress(Service.CHILDREN);
+            Address onPeerHost = new Address(
+                    Objects.requireNonNull(config.replicas().get(name)).host(), listen.port());
+            addresses.add(
+                    dialed.contains(onPeerHost) || SiteLayout.WILDCARD_HOSTS.contains(listen.host())
+                            ? onPeerHost
+                            : listen);
         }
         return addresses;
     }
