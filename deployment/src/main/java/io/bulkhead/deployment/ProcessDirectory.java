@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** All the files of one process. No file in it holds a path, so it can be moved to another host. */
 public record ProcessDirectory(Path path) {
@@ -30,6 +31,30 @@ public record ProcessDirectory(Path path) {
     /** Only in a gateway. */
     public Path getRevokedTokensFile() {
         return path.resolve("revoked-tokens.pb");
+    }
+
+    /** Gives a gateway a token outside its configuration, which an installer replaces with the master copy's. */
+    public void addToken(ApiToken token) throws IOException {
+        JsonFiles.write(
+                getAddedTokensFile(),
+                Stream.concat(readAddedTokens().stream(), Stream.of(token)).toList());
+    }
+
+    /** Returns a gateway's configuration with the added tokens too. */
+    public GatewayConfig readEffectiveGatewayConfig() throws IOException {
+        GatewayConfig config = readConfig(GatewayConfig.class);
+        return config.withTokens(Stream.concat(config.tokens().stream(), readAddedTokens().stream())
+                .toList());
+    }
+
+    private List<ApiToken> readAddedTokens() throws IOException {
+        return Files.exists(getAddedTokensFile())
+                ? List.of(JsonFiles.read(getAddedTokensFile(), ApiToken[].class))
+                : List.of();
+    }
+
+    private Path getAddedTokensFile() {
+        return path.resolve("added-tokens.json");
     }
 
     public Path getInventoryFile() {

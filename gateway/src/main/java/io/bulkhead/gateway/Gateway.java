@@ -67,7 +67,7 @@ public final class Gateway implements AutoCloseable {
 
     /** Returns once the API listens. It answers 503 until the parent group has a leader. */
     public static Gateway start(ProcessDirectory directory) throws IOException {
-        GatewayConfig config = directory.readConfig(GatewayConfig.class);
+        GatewayConfig config = directory.readEffectiveGatewayConfig();
         return new Gateway(
                 config,
                 PeerAddresses.follow(directory, config),

@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
@@ -37,16 +36,14 @@ public final class TokenAddCommand implements Callable<Integer> {
         Map<ProcessDirectory, GatewayConfig> configs = new LinkedHashMap<>();
         for (Path path : directories) {
             ProcessDirectory gateway = new ProcessDirectory(path);
-            configs.put(gateway, gateway.readConfig(GatewayConfig.class));
+            configs.put(gateway, gateway.readEffectiveGatewayConfig());
         }
         for (Map.Entry<ProcessDirectory, GatewayConfig> gateway : configs.entrySet()) {
-            GatewayConfig config = gateway.getValue();
-            gateway.getKey()
-                    .writeConfig(config.withTokens(Stream.concat(config.tokens().stream(), Stream.of(token))
-                            .toList()));
+            gateway.getKey().addToken(token);
             spec.commandLine()
                     .getErr()
-                    .println("Added token " + name + " to " + config.name() + ". Restart that gateway.");
+                    .println("Added token " + name + " to " + gateway.getValue().name()
+                            + "/added-tokens.json. Restart that gateway.");
         }
         spec.commandLine().getOut().println(secret);
         return 0;
