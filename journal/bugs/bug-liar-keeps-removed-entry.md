@@ -12,11 +12,25 @@ A domain that has lost its disks knows only its hops' rates. Such a hop counts a
 
 **Cost.** None measured.
 
-**What remains.** The entry stays an orphan if other flows keep its route in use, or if every hop's domain has lost its disks and the flow is that slow or starts in a region. It is listed, with an alarm.
-Fixed seed 126 of the profile `FULL` has come to show that: a put changes a flow's match, its successor keeps the route in use, the source has `false_ack`, and both domains return with old disks.
-No bisection has shown why it fails only now. `RetiredRouteTest.entryThatALiarHasKeptOnARouteInUseBecomesNoOrphan` scripts the same fault, and is expected to fail.
+**Test.** `RetiredRouteTest.entryThatALiarHasKeptEndsWithItsRoute`. All four cases had the shut entry without the fix.
 
-**Not tried.** An entry whose path versions the log has issued, and whose flow it lacks, was deleted, so a recovery could remove it. But a leader on old disks can raise the counter before the loss is noticed, and the rule would then remove later flows.
-It needs a counter that only a confirmed log advances.
+## On a route that stays in use
 
-**Test.** `RetiredRouteTest`. All four cases had the shut entry without the fix.
+**Found by** fixed seed 126 of the profile `FULL`: a put changes a flow's match, other flows keep the route in use, the source has `false_ack`, and both domains return with old disks. The former entry forwarded as an orphan.
+
+**Cause.** Once a delete was complete, the top group had nothing that told the flow's entry from that of a lost request.
+
+**Fix.** When a source confirms a removal, the top group logs a fingerprint of each path's match, version and route label, and keeps the last 16,384. An entry that has only such paths is no orphan, so the synchronization removes it once its switch is read.
+
+| Rejected, by reasoning | Why |
+| --- | --- |
+| Remove an entry whose versions the log has issued, and whose flow it lacks. | A leader on old disks can raise the counter before the loss is noticed, and the rule would then remove later flows. |
+| Record the match, with the highest version at its removal. | After a new `init`, versions start again, so a restore would remove a later flow with that match. |
+| Use the tombstones. | They have no versions and last 10 minutes, and a replaced match has none. |
+
+**Cost.** One more small write for each path of a deleted flow, in the batch that completes the delete, and a second once the table is full. That takes about 2 MB in each replica (computed, not measured).
+
+**What remains.** Without a record, the entry is still listed as an orphan, with an alarm: if the restored backup precedes the delete, or the record was evicted. So is one with another path than the top group knew of, because its source had also lied about a reroute, or has repaired it since.
+Nothing then tells it from a lost request's.
+
+**Tests.** `RetiredRouteTest`, of which six cases failed without the fix, `RemovedPathsTest`, and the seed.

@@ -17,10 +17,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class RandomScenarioTest {
-    // This fixed seed can meet an open bug, which RetiredRouteTest pins.
-    private static final long LIAR_ORPHAN_SEED = 126;
-    private static final RunOptions LIAR_ORPHAN_OPTIONS = new RunOptions(Profile.FULL, ParentMode.MODEL, 2);
-
     @ParameterizedTest
     @CsvSource({
         "BASIC, MODEL, 2, 300",
@@ -49,23 +45,11 @@ class RandomScenarioTest {
 
         assertThat(results)
                 .hasSize(seedCount)
-                .filteredOn(result -> result.seed() != LIAR_ORPHAN_SEED || !options.equals(LIAR_ORPHAN_OPTIONS))
                 .filteredOn(result -> result.failure() != null)
                 .as(
                         "failures; replay one with: bulkhead lab simulate --profile %s --parent %s --tiers %d --seeds SEED --trace",
                         profile, mode, tierCount)
                 .isEmpty();
-    }
-
-    /** Whether the seed meets that bug depends on every random draw. Any other failure fails the test. */
-    @Test
-    void liarOrphanSeedHasNoOtherFailure() {
-        Throwable failure =
-                RandomScenario.run(LIAR_ORPHAN_SEED, LIAR_ORPHAN_OPTIONS, null).failure();
-
-        if (failure != null) {
-            assertThat(failure).hasMessageContaining("a withdrawn match of flow flow-1 has a path");
-        }
     }
 
     @ParameterizedTest

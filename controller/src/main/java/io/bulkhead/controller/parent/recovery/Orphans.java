@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The surveyed ingress entries for which the top group's log has no request, or only an earlier one. Each stays until an
  * operator puts its match or discards it. One that is known only from its switch also ends with its last path.
+ * An entry that has only {@link RemovedPaths} is no orphan.
  */
 public final class Orphans {
     private static final int MAX_PATH_COUNT = 2;
@@ -65,9 +66,11 @@ public final class Orphans {
     public final OrphanTable table;
 
     private final ParentContext context;
+    private final RemovedPaths removedPaths;
     private final Map<Child, Source> sources = new HashMap<>();
 
-    public Orphans(ParentContext context) {
+    public Orphans(ParentContext context, RemovedPaths removedPaths) {
+        this.removedPaths = removedPaths;
         this.context = context;
         table = new OrphanTable(context);
     }
@@ -90,7 +93,9 @@ public final class Orphans {
         for (SurveyedFlow entry : unknownFlows) {
             long key = entry.getRequest().getFlowKey();
             EntryMatch match = new EntryMatch(entry.getRequest());
-            if (canBeOrphan(entry, unconfirmedKeys) && source.entries.putIfAbsent(key, entry) == null) {
+            if (canBeOrphan(entry, unconfirmedKeys)
+                    && !removedPaths.coversEntry(entry)
+                    && source.entries.putIfAbsent(key, entry) == null) {
                 if (source.keysByMatch.putIfAbsent(match, key) == null) {
                     source.matches.addOwner(listSelectors(match), match);
                 }

@@ -15,6 +15,7 @@
  * That is logged for the next leader, and no path joins such a route again.
  *
  * <p>A restored flow is withheld only on its source's durable record of a later delete. Its absence from a survey proves nothing.
+ * Likewise, an entry without a flow is removed only on the top group's record that its source has confirmed the removal of those very paths.
  *
  * <p>Operators' drains and quarantines have revisions. Each group starts a session by sending the latest to its child,
  * which applies only newer ones, so an old release never clears later evidence. A top group that has lost state adopts

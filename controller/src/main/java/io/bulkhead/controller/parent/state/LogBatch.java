@@ -49,6 +49,10 @@ public final class LogBatch {
 
     /** LeavingPathRecords, by {@link Path#computeLogKey}. */
     public static final int LEAVING_PATH_TABLE = 46;
+
+    /** The fingerprints of the top group's RemovedPaths, as UInt64Values, by consecutive keys. */
+    public static final int REMOVED_PATH_TABLE = 47;
+
     /** RouteFindings, by label. */
     public static final int ROUTE_FINDING_TABLE = 50;
 

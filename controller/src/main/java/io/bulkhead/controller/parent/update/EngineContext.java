@@ -4,6 +4,7 @@ import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.recovery.LaterDeletes;
+import io.bulkhead.controller.parent.recovery.RemovedPaths;
 import io.bulkhead.controller.parent.recovery.RetainedHops;
 import io.bulkhead.controller.parent.recovery.RetainedLabels;
 import io.bulkhead.controller.parent.state.DrainingPathLog;
@@ -30,6 +31,7 @@ final class EngineContext {
     final RetainedHops retainedHops;
     final RetainedLabels retainedLabels;
     final LaterDeletes laterDeletes;
+    final RemovedPaths removedPaths;
     final HopSender hops;
     final RequestWindow window;
 
@@ -59,6 +61,7 @@ final class EngineContext {
         retainedHops = new RetainedHops(parent);
         retainedLabels = new RetainedLabels(parent);
         laterDeletes = new LaterDeletes(parent);
+        removedPaths = new RemovedPaths(parent.batch());
         hops = new HopSender(children, parent.routes(), retainedHops);
         window = new RequestWindow(this);
     }

@@ -38,6 +38,7 @@ final class Retirer {
         if (context.parent.trust().isQuarantined(direction.source.getDomain())) {
             onIngressFenced(direction);
         } else if (isAwaitingRemoval(direction)) {
+            context.removedPaths.addPaths(direction);
             paths.confirmRemoval(direction);
             completeDelete(direction.owner);
         }
