@@ -230,11 +230,71 @@ final class InventoryUpdateTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void backupGetsTheLaterElementsOfANetworkThatAlsoLostOne() throws IOException {
         assertThat(mergeWithoutSecondRing().getEndpointsList())
                 .map(AccessPort::getId)
                 .contains("rtu-1", "rtu-2");
+    }
+
+    @Test
+    void backupKeepsItsChangedElementsBesideTheLaterOnes() throws IOException {
+        Inventories initialized = TestNetworks.split(
+                root,
+                addEndpoints("north-a", "north-b")
+                        .replace("\"capacity_mbps\": 100", "\"capacity_mbps\": 50")
+                        .replace("10.0.0.1", "10.0.0.9"));
+
+        DomainInventory domain =
+                LaterElements.addLaterElements(north, initialized.domains().get(0));
+        ParentInventory top = LaterElements.addLaterElements(parent, initialized.parent());
+
+        assertThat(InventoryDiff.compare(north, domain))
+                .map(Object::toString)
+                .containsExactly("add endpoint rtu-1", "add endpoint rtu-2");
+        assertThat(InventoryDiff.compare(parent, top))
+                .map(Object::toString)
+                .containsExactly("add endpoint rtu-1", "add endpoint rtu-2");
+    }
+
+    @Test
+    void backupGetsNoElementThatHasThePortOfItsOwn() throws IOException {
+        String network = addEndpoints("north-a", "north-b");
+        for (String changed : List.of(
+                network.replaceAll(".*\"ring-2\".*\n", "").replace("\"port\": 10", "\"port\": 2"),
+                network.replace("\"port\": 9", "\"port\": 8").replace("\"port\": 10", "\"port\": 9"),
+                network.replace("ring-2", "ring-3"))) {
+            assertThat(LaterElements.addLaterElements(
+                            north, TestNetworks.split(root, changed).domains().get(0)))
+                    .isEqualTo(north);
+        }
+    }
+
+    @Test
+    void backupGetsNoEndpointThatHasTheAddressOfItsOwn() throws IOException {
+        Inventories initialized = TestNetworks.split(
+                root,
+                addEndpoints("north-a", "north-b")
+                        .replace("10.0.0.1", "10.0.0.9")
+                        .replace("10.0.0.3", "10.0.0.1"));
+
+        assertThat(LaterElements.addLaterElements(north, initialized.domains().get(0)))
+                .isEqualTo(north);
+        assertThat(LaterElements.addLaterElements(parent, initialized.parent())).isEqualTo(parent);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void backupGetsALaterEndpointAtThePortOfARemovedLink() throws IOException {
+        String network = addEndpoints("north-a", "north-b")
+                .replaceAll(".*\"ring-2\".*\n", "")
+                .replace("\"port\": 10", "\"port\": 2");
+
+        assertThat(LaterElements.addLaterElements(
+                                north,
+                                TestNetworks.split(root, network).domains().get(0))
+                        .getEndpointsList())
+                .map(AccessPort::getId)
+                .contains("rtu-1");
     }
 
     private DomainInventory mergeWithoutSecondRing() throws IOException {
