@@ -14,8 +14,18 @@ They share one ingress entry, so one change of it moves the receiver, and no pac
 
 **Cost.** Both forms reserve their bandwidth during the change.
 
-**What remains.** The later form cannot use the earlier one's reservation. On a full link it is refused, which removes the earlier one, and is installed after that has drained.
-A model-made tester found that any other refusal, such as one for an absent domain, also removes the earlier form. Keeping it would leave the request `pending` without a bound, since its delete is.
-A second put that changes the form back at once supersedes the forwarding flow, which lost 2 to 40 packets. Both cases were interrupted before the fix too.
+**While a domain is down.** A model-made tester found that a refusal as `domain_unavailable` also removed the earlier form, for the whole outage. The parent now keeps it then too.
+The gateway shows that request as `refused`, and the receiver's health as unknown. The earlier form is not repaired or moved meanwhile, so a drain of its path waits for the domain.
 
-**Test.** `StreamReceiversTest.changeBetweenDestinationAndDestinationsLosesAndRepeatsNoPacket`.
+**What remains.**
+
+| Case | Why it was not fixed |
+| --- | --- |
+| The later form does not fit beside the earlier one. | It cannot use that reservation. Its refusal removes the earlier form, and it is installed after that has drained. |
+| Any other refusal, such as for a tighter latency bound | It has no end. The earlier form is a pending delete, which nothing repairs or moves, so it would block drains for good. |
+| A second put changes the form back before the later one is installed. | That supersedes the forwarding flow, which lost 2 to 40 packets. Revoking its delete is unsafe: the log does not say whether the removal was sent, and the source removes it by itself when the later form arrives. |
+
+All three would end if the later form took over the earlier one's key and paths, which is the first rejected design.
+
+**Tests.** `StreamReceiversTest.changeBetweenDestinationAndDestinationsLosesAndRepeatsNoPacket`, `changeOfFormLosesNoPacketWhileAGroupIsDown`, and `JoinedFlowsTest`.
+`refusedChangeOfFormLosesNoPacket` and `changeOfFormThatIsUndoneAtOnceLosesNoPacket` are expected to fail.

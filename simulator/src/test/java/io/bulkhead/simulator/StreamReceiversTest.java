@@ -9,6 +9,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Protection;
 import io.bulkhead.model.Receivers;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stream from a, with receivers behind b and behind c, in its own domain, and on its own switch. */
 class StreamReceiversTest {
@@ -139,7 +141,6 @@ class StreamReceiversTest {
         assertHealthy(BEHIND_B, BEHIND_C);
     }
 
-    /** Each form has its own tag, so every instant has a packet for both. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void changeBetweenDestinationAndDestinationsLosesAndRepeatsNoPacket(boolean hasRegions) {
@@ -148,17 +149,7 @@ class StreamReceiversTest {
             FlowSpec several = createStream(receiver, BEHIND_C).build();
             stream = several;
             FlowSpec single = fixture.putFlow(createStream().setDestination(receiver), 1_000);
-            IntList counts = new IntArrayList();
-            fixture.repeatTask(2, () -> {
-                int number = counts.size();
-                counts.add(0);
-                for (FlowSpec flow : List.of(single, getFlow(receiver))) {
-                    fixture.fabric.sendPacket(
-                            FlowKey.of(flow),
-                            (wires, outcome) -> counts.set(
-                                    number, counts.getInt(number) + (outcome.equals(Packet.DELIVERED) ? 1 : 0)));
-                }
-            });
+            IntList counts = sendToBothForms(single);
 
             fixture.putFlow(several.toBuilder(), 1_000);
             assertHealthy(receiver, BEHIND_C);
@@ -171,6 +162,90 @@ class StreamReceiversTest {
                     .as(receiver)
                     .containsOnly(1);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, e, false",
+        "false, e, true",
+        "false, b, false",
+        "false, a, false",
+        "true, e, false",
+        "true, east, true",
+        "true, b, false"
+    })
+    void changeOfFormLosesNoPacketWhileAGroupIsDown(boolean hasRegions, String group, boolean endsAsSingle) {
+        createFixture(hasRegions, TREE);
+        stream = createStream(BEHIND_B).build();
+        FlowSpec single = createStream().setDestination(BEHIND_B).build();
+        fixture.putFlow((endsAsSingle ? stream : single).toBuilder(), 1_000);
+        IntList counts = sendToBothForms(single);
+        fixture.cluster.getGroup(group).injectFault(Group.Fault.KILL, 20_000 * ChainFixture.MS, true);
+        fixture.runForMs(4_000);
+        FlowSpec later = endsAsSingle ? single : getFlow(BEHIND_B);
+
+        fixture.putFlow((endsAsSingle ? single : stream).toBuilder(), 15_000);
+        assertThat(fixture.getRecord(later).getRefusal().getReason()).isEqualTo(RefusalReason.DOMAIN_UNAVAILABLE);
+        fixture.runForMs(15_000);
+
+        assertThat(fixture.getRecord(later).getState()).isEqualTo(FlowState.INSTALLED);
+        assertThat(fixture.getRecord(endsAsSingle ? getFlow(BEHIND_B) : single).getState())
+                .isEqualTo(FlowState.DELETED);
+        assertThat(Set.copyOf(counts.subList(0, counts.size() - 5))).containsOnly(1);
+    }
+
+    @Test
+    void deleteRemovesTheEarlierFormWhileADomainIsDown() {
+        createFixture(false, TREE);
+        FlowSpec single = fixture.putFlow(createStream().setDestination(BEHIND_B), 1_000);
+        fixture.cluster.getGroup("e").injectFault(Group.Fault.KILL, 60_000 * ChainFixture.MS, true);
+        fixture.putFlow(createStream(BEHIND_B), 15_000);
+        assertThat(fixture.isForwarding(single)).isTrue();
+
+        fixture.deleteFlow(single, 500);
+
+        assertThat(fixture.getRecord(single).getState()).isEqualTo(FlowState.DELETED);
+        assertThat(fixture.isForwarding(single)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusedChangeOfFormLosesNoPacket() {
+        assertChangeAndReturnLoseNoPacket(1, 1_000);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void changeOfFormThatIsUndoneAtOnceLosesNoPacket() {
+        assertChangeAndReturnLoseNoPacket(50_000, 0);
+    }
+
+    private void assertChangeAndReturnLoseNoPacket(int maxLatencyUs, long durationMs) {
+        createFixture(false, TREE);
+        stream = createStream(BEHIND_B).build();
+        FlowSpec single = fixture.putFlow(createStream().setDestination(BEHIND_B), 1_000);
+        IntList counts = sendToBothForms(single);
+
+        fixture.putFlow(stream.toBuilder().setMaxLatencyUs(maxLatencyUs), durationMs);
+        fixture.putFlow(single.toBuilder(), 1_000);
+
+        assertThat(Set.copyOf(counts.subList(0, counts.size() - 5))).containsOnly(1);
+    }
+
+    /** Returns the number of deliveries for each instant. Each form has its own tag, so every instant has a packet for both. */
+    private IntList sendToBothForms(FlowSpec single) {
+        IntList counts = new IntArrayList();
+        fixture.repeatTask(2, () -> {
+            int number = counts.size();
+            counts.add(0);
+            for (FlowSpec flow : List.of(single, getFlow(single.getDestination()))) {
+                fixture.fabric.sendPacket(
+                        FlowKey.of(flow),
+                        (wires, outcome) ->
+                                counts.set(number, counts.getInt(number) + (outcome.equals(Packet.DELIVERED) ? 1 : 0)));
+            }
+        });
+        return counts;
     }
 
     @Test

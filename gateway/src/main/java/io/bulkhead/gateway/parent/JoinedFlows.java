@@ -3,6 +3,8 @@ package io.bulkhead.gateway.parent;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Receivers;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import java.util.ArrayDeque;
@@ -60,7 +62,18 @@ final class JoinedFlows {
                 latest.getSpec().getDestinationsCount() == 0 ? latest.toBuilder() : joinReceivers(latest, parts);
         for (FlowRecord other : parts.values()) {
             if (other.getDeleteRequested() && other.getState() != FlowState.DELETED) {
-                joined.setState(FlowState.PENDING).clearRefusal();
+                if (servesRefusedReceiver(other, latest, parts)) {
+                    for (FlowRecord.Builder receiver : joined.getReceiversBuilderList()) {
+                        if (receiver.getSpec()
+                                        .getDestination()
+                                        .equals(other.getSpec().getDestination())
+                                && contradictsHealth(other, receiver.build())) {
+                            receiver.setHealth(FlowHealths.REMOVAL_UNCONFIRMED);
+                        }
+                    }
+                } else {
+                    joined.setState(FlowState.PENDING).clearRefusal();
+                }
                 if (!isListed(other, latest) && contradictsHealth(other, joined.build())) {
                     joined.setHealth(FlowHealths.REMOVAL_UNCONFIRMED);
                 }
@@ -70,6 +83,16 @@ final class JoinedFlows {
                 .setChangedAtMs(part.getChangedAtMs())
                 .setCause(part.getCause())
                 .build();
+    }
+
+    /** The parent keeps a receiver's earlier form while the later one waits for a domain, as any refused put keeps its paths. */
+    private static boolean servesRefusedReceiver(
+            FlowRecord removedPart, FlowRecord latest, Map<String, FlowRecord> parts) {
+        FlowRecord counterpart = parts.get(Receivers.getCounterpartId(removedPart.getSpec()));
+        return counterpart != null
+                && counterpart.getRevision() == latest.getRevision()
+                && counterpart.getRefusal().getReason() == RefusalReason.DOMAIN_UNAVAILABLE
+                && PacketMatches.haveSameMatch(removedPart.getSpec(), counterpart.getSpec());
     }
 
     private static boolean isListed(FlowRecord part, FlowRecord latest) {

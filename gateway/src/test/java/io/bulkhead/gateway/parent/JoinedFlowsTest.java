@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Receivers;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.FlowFeed;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
@@ -87,6 +89,25 @@ class JoinedFlowsTest {
         applyRecord(createRecord(FIRST, 0, 2, FlowState.INSTALLED).addPaths(PathRecord.getDefaultInstance()));
 
         assertThat(FlowHealths.computeHealth(mirror.findFlow("s")).getLevel()).isEqualTo(omittedLevel);
+    }
+
+    @Test
+    void streamIsRefusedWhileItsEarlierFormServesAReceiverInAnUnavailableDomain() {
+        FlowSpec single = FlowSpec.newBuilder().setId("s").setDestination("a").build();
+        applyRecord(createRecord(single, 0, 2, FlowState.PENDING)
+                .setSpec(Receivers.markOmitted(single, FIRST))
+                .setDeleteRequested(true)
+                .addPaths(PathRecord.getDefaultInstance()));
+        FlowRecord.Builder later = createRecord(FIRST, 0, 2, FlowState.REFUSED);
+
+        applyRecord(later.setRefusal(Refusal.newBuilder().setReason(RefusalReason.DOMAIN_UNAVAILABLE)));
+        assertStates(FlowState.REFUSED, FlowState.REFUSED);
+        assertThat(List.of(mirror.findFlow("s"), mirror.findFlow("s").getReceivers(0)))
+                .map(FlowHealths::computeHealth)
+                .containsOnly(FlowHealths.REMOVAL_UNCONFIRMED);
+
+        applyRecord(later.setRefusal(Refusal.newBuilder().setReason(RefusalReason.NO_CAPACITY)));
+        assertStates(FlowState.PENDING, FlowState.REFUSED);
     }
 
     private static FlowRecord.Builder createOmittedRecord(FlowHealth.Level level) {

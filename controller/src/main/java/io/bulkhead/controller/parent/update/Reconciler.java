@@ -11,6 +11,7 @@ import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Receivers;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.protocol.ChangeCause;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -179,8 +180,8 @@ final class Reconciler {
     }
 
     /**
-     * Returns whether a put has only changed the form of the receiver of {@code flow}, and the new form has no result yet.
-     * The source removes {@code flow} when it commits that one.
+     * Returns whether a put has only changed the form of the receiver of {@code flow}, and the new form has no result yet,
+     * or waits for an unavailable domain. The source removes {@code flow} when it commits that one.
      */
     private boolean servesPendingCounterpart(Flow flow) {
         FlowSpec spec = flow.getSpec();
@@ -190,8 +191,12 @@ final class Reconciler {
         Flow counterpart = context.parent.flows().findById(Receivers.getCounterpartId(spec));
         return counterpart != null
                 && !counterpart.isDeleteRequested()
-                && counterpart.getState() == FlowState.PENDING
+                && (counterpart.getState() == FlowState.PENDING || isRefusedAsUnavailable(counterpart))
                 && PacketMatches.haveSameMatch(spec, counterpart.getSpec());
+    }
+
+    private static boolean isRefusedAsUnavailable(Flow flow) {
+        return flow.getRefusal() != null && flow.getRefusal().getReason() == RefusalReason.DOMAIN_UNAVAILABLE;
     }
 
     /**
