@@ -134,8 +134,8 @@ enum InventoryRules {
                     .toList();
             return ids.isEmpty()
                     ? ""
-                    : ". Switches " + ids + " have rules that the domain has lost, so every element counts as used;"
-                            + " connect the disconnected ones, or remove them first";
+                    : ". Switches " + ids + " may have rules that the domain has lost, so every element counts as used;"
+                            + " connect the disconnected ones, or connect one switch and remove the dead ones first";
         }
 
         @Override

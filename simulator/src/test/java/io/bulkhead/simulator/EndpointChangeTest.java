@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of the network moves, readdresses or removes endpoints of domain a, whose second switch has the link to b. */
 class EndpointChangeTest {
@@ -184,22 +183,57 @@ class EndpointChangeTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void linksOfLostRulesAreInUseWhileNoSwitchIsConnected() {
         assertLinkIsUsedUntilSwitchesAreRead(2);
     }
 
-    private void assertLinkIsUsedUntilSwitchesAreRead(int unreadCount) {
+    @ParameterizedTest
+    @CsvSource({"false, a", "false, b", "true, a"})
+    void switchOfLostRulesIsInUseUntilAnotherIsRead(boolean hasRegion, String domainId) {
+        start(hasRegion);
+        putFlow(LEAF_ENDPOINT, REMOTE_ENDPOINT);
+        List<Host> hosts = loseDisksAndSwitches(domainId, 2);
+        restartGroup(domainId);
+        DomainInventory present = getDomainInventory(domainId);
+        DomainInventory next = present.toBuilder().removeSwitches(0).build();
+
+        assertThat(DomainUsage.read(present, next, copyStore(domainId)).switches().stream())
+                .containsExactly(0, 1);
+        assertThat(DomainUsage.read(present, present.toBuilder().clearSwitches().build(), copyStore(domainId)))
+                .isEqualTo(new InventoryUsage());
+        hosts.get(1).setIsolated(false);
+        chain.runForMs(12_000);
+        assertThat(DomainUsage.read(present, next, copyStore(domainId)).switches().stream())
+                .containsExactly(1);
+    }
+
+    @Test
+    void domainWithoutPathsUsesNoElementWhileNoSwitchIsConnected() {
         start(false);
-        FlowSpec flow = putFlow(LEAF_ENDPOINT, REMOTE_ENDPOINT);
-        List<Host> unread = chain.fabric.getDomainSwitches("a").stream()
+        loseDisksAndSwitches("a", 2);
+        putFlow(LEAF_ENDPOINT, REMOTE_ENDPOINT);
+        restartGroup("a");
+
+        assertThat(DomainUsage.read(getDomainInventory("a"), copyStore("a"))).isEqualTo(new InventoryUsage());
+    }
+
+    /** Returns the hosts of the disconnected switches. */
+    private List<Host> loseDisksAndSwitches(String domainId, int unreadCount) {
+        List<Host> unread = chain.fabric.getDomainSwitches(domainId).stream()
                 .limit(unreadCount)
                 .map(SwitchNode::getHost)
                 .toList();
         unread.forEach(Host::closeConnections);
         unread.forEach(host -> host.setIsolated(true));
-        getGroup("a").loseDisks(false, SECOND_NS);
+        getGroup(domainId).loseDisks(false, SECOND_NS);
         chain.runForMs(12_000);
+        return unread;
+    }
+
+    private void assertLinkIsUsedUntilSwitchesAreRead(int unreadCount) {
+        start(false);
+        FlowSpec flow = putFlow(LEAF_ENDPOINT, REMOTE_ENDPOINT);
+        List<Host> unread = loseDisksAndSwitches("a", unreadCount);
         DomainInventory present = getDomainInventory("a");
         DomainInventory next = present.toBuilder().clearLinks().build();
 

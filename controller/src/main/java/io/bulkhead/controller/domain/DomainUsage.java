@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Finds what the flows in a domain's store use, and a later inventory must therefore keep. */
 public final class DomainUsage {
@@ -67,6 +68,14 @@ public final class DomainUsage {
         }
         BitSet aheadSwitches = findAheadSwitches(store);
         if (!aheadSwitches.isEmpty()) {
+            // While no switch has answered, nothing shows that one of them is dead.
+            int switchCount = inventory.getSwitchesCount();
+            if (findUnreadSwitches(store, StoredUnreadSwitch::getMayHaveLostRules)
+                                    .cardinality()
+                            == switchCount
+                    && removedSwitches.cardinality() < switchCount) {
+                removedSwitches.clear();
+            }
             aheadSwitches.and(removedSwitches);
             addAllElements(inventory, aheadSwitches, usage);
         }
@@ -75,11 +84,15 @@ public final class DomainUsage {
 
     /** Returns the switches that may have rules which the store lacks. Their legs may cross any link. */
     public static BitSet findAheadSwitches(StoreContents store) {
+        return findUnreadSwitches(store, stored -> stored.getIsAhead() || stored.getMayHaveLostRules());
+    }
+
+    private static BitSet findUnreadSwitches(StoreContents store, Predicate<StoredUnreadSwitch> isSelected) {
         DomainTable table = DomainTable.DOMAIN_TABLE_UNREAD_SWITCHES;
         BitSet switches = new BitSet();
         for (long number : store.getTable(table.getNumber()).keySet()) {
             StoredUnreadSwitch stored = StoreTables.readRecord(store, table, number, StoredUnreadSwitch.parser());
-            switches.set((int) number, stored.getIsAhead());
+            switches.set((int) number, isSelected.test(stored));
         }
         return switches;
     }
