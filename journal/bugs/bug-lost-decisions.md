@@ -21,7 +21,10 @@ a region ignored the drain of a link that was out of its inventory. A liar can t
 **Rejected.** An alarm that asks the operator to repeat the drains, which recovers nothing. A new key file, which would need an upgrade step, and would
 be no stronger than the 64-bit key that already hides the legs.
 
-**Cost.** One record for each element that was ever drained, in each tier, sent in both directions when a session opens. A domain with old disks and no parent can still repair a
-local flow over an element whose drain it lacks; the flow moves off when the parent returns.
+**Cost.** One record for each element that was ever drained, in each tier, sent in both directions when a session opens.
+
+**A local repair over a lost drain.** A domain that knows its disks to be old or empty repairs no local flow until its parent has supplied the requests and the drains. But a drain was logged outside the batches,
+so no switch's generation showed it until the next batch had spread, 1 to 2 s later in the simulator. Disks from just before the drain then passed as current. A drain now starts a batch, which gives every switch its generation.
+That costs one role request for each switch, and with such disks a local repair waits for the parent, as after any other loss.
 
 **Tests.** `LostDecisionsTest`, `InteriorDrainOrderTest`. The random scenarios no longer save backups after a release.

@@ -11,5 +11,7 @@
 **Cost.** One field in the first Commands of a session.
 
 **Open.** If the route has failed too, no store has its label, and the port stays closed. Opening it was rejected: if the label is issued again, the disconnected switch's packets reach another flow's destination.
+Two more designs fail, by reasoning. Reserving the labels that 0.3.0 may have issued reserves all, since its counter can wrap without a trace.
+Dropping the stale packets inside the domain needs the label too, since other flows share their leg's entries, and the ingress switch itself may have the port.
 
 **Tests.** `StalePathTest.parentSuppliesTheLabelOfAPendingRemoval`. `StaleLabelTest.pendingRemovalWithoutALabelLeavesItsExitPortUsable`, whose parent supplies none, is expected to fail.

@@ -10,6 +10,7 @@ import io.bulkhead.controller.domain.DomainTable;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.Element;
@@ -25,8 +26,11 @@ import io.bulkhead.simulator.OperationsClient.Target;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.cluster.ParentMode;
+import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,6 +82,40 @@ class LostDecisionsTest {
         loseDisks(simulation, groupIds, false);
 
         assertThat(isNewFlowRoutedThroughB(simulation)).isFalse();
+    }
+
+    /** Of three parallel links, the fastest fails, and the second is drained. A domain with old disks waits for its parent. */
+    @ParameterizedTest
+    @CsvSource({"false, 20", "true, 0", "true, 20", "true, 1000"})
+    void localRepairWithoutTheParentAvoidsADrainedLink(boolean hasOldDisks, long drainAgeMs) {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> switches = builder.addDomain("a", 2);
+        List<String> linkIds = Stream.of(100, 200, 300)
+                .map(latencyUs -> builder.addLink(switches.get(0), switches.get(1), latencyUs, WIDE_KBPS, List.of()))
+                .toList();
+        Simulation simulation =
+                Simulation.start(scheduler, builder.build(), Map.of(), DomainWrapper.NONE, ParentMode.MODEL);
+        FlowSpec flow = TestNetworks.createFlow(1, 100).toBuilder()
+                .setDestination(NetworkBuilder.getEndpointId("a", 1))
+                .build();
+        TestNetworks.installFlow(simulation, flow);
+        simulation.cluster().getGroup("a").saveBackup();
+        new OperationsClient(simulation).setDrain(new Target(Element.Kind.LINK, linkIds.get(1), "a"), true);
+        scheduler.runFor(drainAgeMs * ChainFixture.MS);
+        simulation.cluster().getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 15 * SECOND_NS, true);
+        if (hasOldDisks) {
+            loseDisks(simulation, "a", true);
+        }
+
+        simulation.fabric().setLinkCut(linkIds.get(0), true, ChainFixture.MS);
+        scheduler.runFor(2 * SECOND_NS);
+
+        assertThat(simulation.fabric().walkTables(FlowKey.of(flow), false) == null)
+                .isEqualTo(hasOldDisks);
+        scheduler.runFor(15 * SECOND_NS);
+        assertThat(TestNetworks.getActiveWires(simulation, flow))
+                .map(wire -> wire.index() / 2)
+                .containsExactly(2);
     }
 
     /** Release 0.3.0 stored the same drains and quarantines, and no decisions. */

@@ -158,8 +158,16 @@ public final class InteriorDrains {
     /** Adds the drains to {@code writes}, and appends those. */
     private void saveDrains(List<Write> writes) {
         DrainList stored = drains.createList().addAllSharedSrlgs(sharedSrlgs).build();
-        writes.add(StoreTables.createWrite(DOMAIN_TABLE_DRAINS, 0, stored));
+        Write write = StoreTables.createWrite(DOMAIN_TABLE_DRAINS, 0, stored);
+        writes.add(write);
         context.environment.getLog().append(writes, () -> {});
+        // Only a batch raises the switches' generation, by which a leader notices disks from before the drain.
+        context.pipeline.addWrite(write);
+        context.pipeline.addSwitchChange(() -> context.interior
+                .inventory
+                .getSwitchesList()
+                .forEach(entry -> context.dataPlane.markChanged(entry.getNumber())));
+        context.pipeline.markAwaited();
         applyDrains();
     }
 
