@@ -75,6 +75,26 @@ class OrphanTest {
         assertRecovered();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void regionWithAnOrphanBetweenItsDomainsIsRead(boolean hasOldDisks) {
+        start(true, "200 a b c d");
+        watchedFlows.add(chain.putFlow(chain.createFlow("a", "b"), 500));
+        watchedFlows.add(chain.putFlow(chain.createFlow("a", "d"), 500));
+        saveBackups();
+        FlowSpec later = chain.putFlow(chain.createFlow("a", "b"), 500);
+        watchedFlows.add(later);
+        chain.cluster.getGroup("west").loseDisks(hasOldDisks, 1_000 * ChainFixture.MS);
+        loseState(Loss.TOP_GROUP);
+
+        assertThat(listOrphans()).hasSize(1);
+        assertThat(new OrphanClient(chain).getPage("", 1).getUnreadDomainsList())
+                .isEmpty();
+        chain.putFlow(later.toBuilder(), 8_000);
+        assertThat(chain.getRecord(later).getState()).isEqualTo(FlowState.INSTALLED);
+        assertRecovered();
+    }
+
     /** The takeover restarts the sessions of a region, and then of its domain, which takes over a deadline on a slow machine. */
     @ParameterizedTest
     @ValueSource(ints = {200, 250})

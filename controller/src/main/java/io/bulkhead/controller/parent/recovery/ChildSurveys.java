@@ -299,7 +299,9 @@ public final class ChildSurveys {
     /** Adds to a region's Hello the ports and endpoints at which it may have hops and flows that it does not list. */
     public void describeUnread(Hello.Builder hello, Set<RetainedHops.Key> retainedHops) {
         Set<Integer> ports = new TreeSet<>();
+        // The region's own routes hide no hop of its parent, and the survey lists their flows.
         retainedHops.stream()
+                .filter(key -> context.counters().isLabelOfAncestor(key.routeLabel()))
                 .filter(key -> topology.findExit(key.domain(), key.entryPort()) >= 0)
                 .forEach(key -> ports.add(key.entryPort()));
         for (BoundaryLink link : topology.getInventory().getBoundaryLinksList()) {
