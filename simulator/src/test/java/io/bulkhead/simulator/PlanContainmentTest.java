@@ -21,6 +21,7 @@ import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.allocation.ReserveReader;
 import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.cluster.Group.Fault;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
@@ -137,6 +138,22 @@ class PlanContainmentTest {
         fixture.runForMs(MAX_REROUTE_MS);
         assertThat(fixture.isForwarding(flow)).isTrue();
         return fixture.getParentMetric("bulkhead_plan_commits_total");
+    }
+
+    /** The parent measures no lag during an activation, so the allowance for the past one does not decay. */
+    @Test
+    void pastLagOfMostDomainsDoesNotProlongTheWaitForOne() {
+        ChainFixture fixture = createFixture(3, DETOURS);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "f"), 5_000);
+        fixture.cluster.getGroup("x").injectFault(Fault.PAUSE, 60_000 * ChainFixture.MS, true);
+        for (String id : List.of("a", "b", "c", "e", "f")) {
+            fixture.cluster.getGroup(id).injectFault(Fault.PAUSE, 1_400 * ChainFixture.MS, true);
+        }
+        fixture.runForMs(1_450);
+
+        fixture.cutLink("a-b");
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(flow))).isLessThan(MAX_REROUTE_MS);
     }
 
     @Test

@@ -65,6 +65,9 @@ final class Activation {
     /** The present time, until half of the domains are Ready. */
     private long majorityReadyNs;
 
+    /** The present time, while at least half of all children owe their Ready. */
+    private long minorityAwaitedNs;
+
     private long nextProbeNs = Long.MIN_VALUE;
     private long nextWaveNs = Long.MAX_VALUE;
 
@@ -73,6 +76,7 @@ final class Activation {
         this.admission = admission;
         plan = admission.plan;
         startNs = nowNs;
+        minorityAwaitedNs = nowNs;
         waitingSlots = (BitSet) admission.admittedSlots.clone();
         unpublishedRefusals = (BitSet) admission.refusedSlots.clone();
         ByteString slots = ByteString.copyFrom(waitingSlots.toByteArray());
@@ -183,8 +187,14 @@ final class Activation {
                             side.direction, side.brokenPaths, Objects.requireNonNull(entry.refusal), nowNs)));
             unpublishedRefusals.clear();
         }
-        boolean isOverdue = nowNs - startNs
-                > parent.getSettings().deadlineNs() / 3 + parent.deadlines().getRunningCongestionNs();
+        if (2 * awaitedDomains.cardinality() >= plan.slotsByDomain.length) {
+            minorityAwaitedNs = nowNs;
+        }
+        // The congestion is that of the start, and may have ended since.
+        long deadlineNs = parent.getSettings().deadlineNs();
+        boolean isOverdue =
+                nowNs - startNs > deadlineNs / 3 + parent.deadlines().getRunningCongestionNs()
+                        || nowNs - minorityAwaitedNs > deadlineNs;
         if (isOverdue) {
             // Each of them is late by the time since most were Ready.
             long majorityNs = readyCount < awaitedDomains.cardinality() ? nowNs : majorityReadyNs;
