@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The exchange of tokens and route failures with the controller at the other end of one boundary link. */
 final class NeighbourChannel {
-    /** A label takes at most 3 bytes, so a full frame stays under {@link #MAX_FRAME_BYTES}. */
-    static final int MAX_ROUTES_PER_FRAME = 400;
-
     private static final int MAX_FRAME_BYTES = 1400;
+    private static final int MAX_LABEL_BYTES = 3;
+
+    /** Exceeds all that a notice has besides its labels. */
+    private static final int NOTICE_OVERHEAD_BYTES = 200;
 
     /** A failure is announced at once, and in the next two rounds of repeats. */
     private static final long REPEAT_INTERVAL_NS = 30_000_000;
@@ -39,6 +40,10 @@ final class NeighbourChannel {
     private record Notice(IntArrayList routeLabels, long sentNs) {}
 
     private final int port;
+
+    /** A link need not pass a frame above {@code host_mtu}. */
+    private final int maxRoutesPerFrame;
+
     private final DataPlane dataPlane;
     private final TokenBucket frameLimiter;
     private final IntArrayList unsentRoutes = new IntArrayList();
@@ -67,8 +72,9 @@ final class NeighbourChannel {
     private boolean isReceivedTokenChanged;
     private long nextTokenReportAtNs;
 
-    NeighbourChannel(int port, DataPlane dataPlane, long nowNs) {
+    NeighbourChannel(int port, int hostMtu, DataPlane dataPlane, long nowNs) {
         this.port = port;
+        maxRoutesPerFrame = (Math.min(MAX_FRAME_BYTES, hostMtu) - NOTICE_OVERHEAD_BYTES) / MAX_LABEL_BYTES;
         this.dataPlane = dataPlane;
         nextTokenReportAtNs = nowNs;
         nextReplayAtNs = nowNs;
@@ -183,8 +189,8 @@ final class NeighbourChannel {
         if (isDown) {
             return;
         }
-        for (int from = 0; from < routeLabels.size(); from += MAX_ROUTES_PER_FRAME) {
-            int to = Math.min(routeLabels.size(), from + MAX_ROUTES_PER_FRAME);
+        for (int from = 0; from < routeLabels.size(); from += maxRoutesPerFrame) {
+            int to = Math.min(routeLabels.size(), from + maxRoutesPerFrame);
             NeighbourMessage.Builder message = NeighbourMessage.newBuilder()
                     .setReceivedToken(receivedToken)
                     .setReceiverTimeNs(noticeTimeNs + Math.max(clockOffsetNs, earlierClockOffsetNs));

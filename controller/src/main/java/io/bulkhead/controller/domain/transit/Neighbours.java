@@ -5,6 +5,7 @@ import io.bulkhead.controller.domain.NeighbourMessage;
 import io.bulkhead.controller.domain.state.Interior;
 import io.bulkhead.controller.domain.state.NetworkState;
 import io.bulkhead.model.BoundaryPort;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Report;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -24,8 +25,11 @@ public final class Neighbours {
     public Neighbours(Interior interior, DataPlane dataPlane, Environment environment) {
         this.network = interior.network;
         this.environment = environment;
+        int hostMtu = Network.getHostMtu(interior.inventory);
         for (BoundaryPort port : interior.inventory.getPortsList()) {
-            channels.put(port.getNumber(), new NeighbourChannel(port.getNumber(), dataPlane, environment.getTimeNs()));
+            channels.put(
+                    port.getNumber(),
+                    new NeighbourChannel(port.getNumber(), hostMtu, dataPlane, environment.getTimeNs()));
         }
         allChannels = channels.values().toArray(new NeighbourChannel[0]);
     }
