@@ -23,4 +23,12 @@ The packet's queue is known at its last switch only by its destination address, 
 
 **What remains.** An Ethernet stream is delivered byte for byte, so it has no mark. On Open vSwitch, those of all priorities share queue 1 at an access port.
 
-**Tests.** `AccessPortTest.deliveredPacketHasTheQueueAndTheMarkOfItsClass`; on Open vSwitch, `OvsQueuesIT.accessPortServesPrioritiesInOrder` and `SwitchSetupIT`. No test has a physical port.
+| Option for streams | Why not |
+| --- | --- |
+| A fair queue in place of queue 1, so that a sparse stream passes a bulk one | The test machines' kernel has none of `fq_codel`, `fq`, `sfq`, `drr` and `qfq`, so it could not be tested. It would not serve by priority either. |
+| The frame's `pcp` | It must stay as it was sent, and need not match the flow's priority. An untagged stream has none. |
+| A filter for each stream's address | No controller reaches the host's `tc`. |
+
+The outer tag would work if the filter were a condition of delivering such streams, which breaks them during an upgrade.
+
+**Tests.** `AccessPortTest.deliveredPacketHasTheQueueAndTheMarkOfItsClass`; on Open vSwitch, `OvsQueuesIT.accessPortServesPrioritiesInOrder` and `SwitchSetupIT`. No test has a physical port. `OvsQueuesIT.accessPortServesEthernetStreamsInOrder` is expected to fail.

@@ -10,6 +10,8 @@
 **Fix.** The documented setup has an XDP filter on each access port and boundary port, which `switch filter` writes. `switch check` requires it, and compares every port's MTU with `host_mtu`.
 A tc filter cannot do this, since the daemon's socket gets a frame first. A C source would need clang on each host, so the command encodes the 12 instructions itself.
 
-**Cost.** One more step of the setup, which a reboot undoes. Generic XDP costs CPU time for each frame, which was not measured. The lab's Open vSwitch network has no such filter.
+**Cost.** One more step of the setup, which a reboot undoes. Generic XDP costs CPU time for each frame, which was not measured.
 
-**Tests.** `SwitchSetupIT.oversizedFrameDropsLaterFramesOnlyWithoutTheFilter` and `checkComparesLinksWithTheHostMtu`.
+**The lab** still had neither the filters nor `host_mtu`, so the same check delivered only 136 and 381 of 1,000 GOOSE frames there, and passed because `switch check` named the faults. `lab up --switch ovs` now has the documented filters and MTUs.
+
+**Tests.** `SwitchSetupIT.oversizedFrameDropsLaterFramesOnlyWithoutTheFilter` and `checkComparesLinksWithTheHostMtu`; for the lab, `OvsQueuesIT.oversizedFrameDropsNoOtherFrame`.

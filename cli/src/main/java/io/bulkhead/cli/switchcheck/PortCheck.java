@@ -7,6 +7,7 @@ import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.NetworkFile;
 import io.bulkhead.model.network.Switch;
+import io.bulkhead.openflow.pipeline.LengthFilter;
 import io.bulkhead.openflow.pipeline.LinkQueues;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,9 +23,6 @@ final class PortCheck {
 
     /** A silent cut takes three intervals to detect, and a reroute must end within 2 s. */
     private static final long MAX_BFD_INTERVAL_MS = 250;
-
-    /** A packet has one label on a boundary link, and up to two on any other. */
-    private static final int LABEL_BYTES = 4;
 
     private record Port(String subject, OvsRow port, OvsRow row, JsonNode device) {
         String name() {
@@ -195,9 +193,9 @@ final class PortCheck {
             addFault(
                     port,
                     "no filter selects its queues and restores the gateway's source address",
-                    filter.createCommand(),
+                    createObjectCommand(filter),
                     "tc qdisc replace dev " + port.name() + " clsact",
-                    "tc " + LinkQueues.createAccessCommand(port.name(), filter.getObjectFile()));
+                    "tc " + LinkQueues.createAccessCommand(port.name(), getObjectFile(filter)));
         }
         // No frame waits at a virtual interface, which has no line rate.
         if (port.isPhysical() && port.getSpeedKbps() > 0) {
@@ -211,10 +209,17 @@ final class PortCheck {
                     port,
                     "no filter drops its frames above an MTU of " + filter.mtu()
                             + " bytes, which make Open vSwitch drop other flows' frames",
-                    filter.createCommand(),
-                    "ip -force link set dev " + port.name() + " xdpgeneric object " + filter.getObjectFile()
-                            + " section xdp");
+                    createObjectCommand(filter),
+                    "ip -force " + LengthFilter.createCommand(port.name(), getObjectFile(filter)));
         }
+    }
+
+    private static String getObjectFile(LengthFilter filter) {
+        return "/run/" + filter.getName() + ".o";
+    }
+
+    private static String createObjectCommand(LengthFilter filter) {
+        return "bulkhead switch filter --mtu " + filter.mtu() + " " + getObjectFile(filter);
     }
 
     private void checkLinkPort(Port port, Link link) throws IOException {
@@ -235,14 +240,14 @@ final class PortCheck {
         }
         long mtu = port.device.path("mtu").asLong();
         int hostMtu = network.hostMtu();
-        if (mtu < hostMtu + 2 * LABEL_BYTES) {
+        if (mtu < hostMtu + 2 * LinkQueues.LABEL_BYTES) {
             addFault(
                     port,
                     "its MTU of " + mtu + " drops labelled packets of " + hostMtu + " bytes",
-                    createSetting(port, "mtu_request=" + Math.max(LinkQueues.LINK_MTU, hostMtu + 2 * LABEL_BYTES)));
+                    createSetting(port, "mtu_request=" + LinkQueues.computeLinkMtu(hostMtu)));
         }
         if (network.isBoundary(link)) {
-            checkLengthFilter(port, new LengthFilter(hostMtu + LABEL_BYTES));
+            checkLengthFilter(port, LengthFilter.forBoundaryPort(hostMtu));
         }
         long speedKbps = port.getSpeedKbps();
         if (port.isPhysical() && speedKbps > 0 && speedKbps < link.capacityKbps()) {

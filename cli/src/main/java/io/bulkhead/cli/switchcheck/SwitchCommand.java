@@ -3,8 +3,7 @@ package io.bulkhead.cli.switchcheck;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.SwitchesConfig;
 import io.bulkhead.model.network.NetworkFile;
-import io.bulkhead.openflow.pipeline.BpfProgram;
-import io.bulkhead.openflow.pipeline.LinkQueues;
+import io.bulkhead.openflow.pipeline.LengthFilter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -81,6 +80,6 @@ public final class SwitchCommand {
             throw new ParameterException(
                     spec.commandLine(), "--mtu=" + mtu + "; expected " + MIN_FILTER_MTU + " to " + MAX_FILTER_MTU);
         }
-        Files.write(file, BpfProgram.encodeObject(new LengthFilter(mtu).createProgram(), LinkQueues.ACCESS_PROGRAM));
+        Files.write(file, new LengthFilter(mtu).encodeObject());
     }
 }

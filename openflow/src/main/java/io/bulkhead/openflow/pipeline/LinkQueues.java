@@ -27,8 +27,10 @@ import org.projectfloodlight.openflow.types.MacAddress;
  * address alone: the pipeline overwrites that, while the sender chooses the rest of the frame.
  */
 public final class LinkQueues {
+    public static final int LABEL_BYTES = 4;
+
     /** Leaves room for labels on a full-size packet. */
-    public static final int LINK_MTU = 1600;
+    private static final int LINK_MTU = 1600;
 
     /** Charges each frame for its padding, preamble, frame check sequence and interframe gap. */
     public static final String ETHERNET_FRAMING = "overhead 24 mpu 84";
@@ -96,6 +98,11 @@ public final class LinkQueues {
     public static String createAccessCommand(String interfaceName, String objectFile) {
         return "filter add dev %s egress bpf direct-action object-file %s section tc"
                 .formatted(interfaceName, objectFile);
+    }
+
+    /** A packet has up to two labels. */
+    public static int computeLinkMtu(int hostMtu) {
+        return Math.max(LINK_MTU, hostMtu + 2 * LABEL_BYTES);
     }
 
     public static String getClassId(int queueId) {

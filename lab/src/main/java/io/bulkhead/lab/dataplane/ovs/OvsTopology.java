@@ -1,7 +1,7 @@
 package io.bulkhead.lab.dataplane.ovs;
 
 import io.bulkhead.model.network.Network;
-import io.bulkhead.openflow.pipeline.BpfProgram;
+import io.bulkhead.openflow.pipeline.LengthFilter;
 import io.bulkhead.openflow.pipeline.LinkQueues;
 import io.bulkhead.softswitch.link.Wiring;
 import java.io.IOException;
@@ -44,11 +44,13 @@ final class OvsTopology implements AutoCloseable {
         try {
             topology.createNamespaces(directory);
             int domainCount = network.domains().size();
-            Path objectFile =
-                    Files.write(directory.resolve("queues.o"), BpfProgram.encodeObject(LinkQueues.ACCESS_PROGRAM));
+            String accessFile = writeObjectFile(new LengthFilter(network.hostMtu()), directory);
+            String boundaryFile = writeObjectFile(LengthFilter.forBoundaryPort(network.hostMtu()), directory);
             runInParallel(domainCount, topology::createInterfaces);
             runInParallel(network.endpoints().size(), topology.hosts::configureEndpoint);
-            runInParallel(domainCount, domainIndex -> topology.createQueues(domainIndex, objectFile));
+            runInParallel(domainCount, domainIndex -> topology.createQueues(domainIndex, accessFile));
+            runInParallel(
+                    domainCount, domainIndex -> topology.attachLengthFilters(domainIndex, accessFile, boundaryFile));
             runInParallel(domainCount, topology::createBridges);
             runInParallel(domainCount, topology::waitUntilLinksAreUp);
             return topology;
@@ -56,6 +58,12 @@ final class OvsTopology implements AutoCloseable {
             topology.close();
             throw e;
         }
+    }
+
+    /** Returns the file's path, quoted for a batch of {@code ip} or {@code tc}. */
+    private static String writeObjectFile(LengthFilter filter, Path directory) throws IOException {
+        Path file = Files.write(directory.resolve(filter.getName() + ".o"), filter.encodeObject());
+        return "'" + file.toAbsolutePath() + "'";
     }
 
     static String getBridgeName(int switchIndex) {
@@ -196,29 +204,32 @@ final class OvsTopology implements AutoCloseable {
 
     private void createInterfaces(int domainIndex) throws IOException {
         List<String> commands = new ArrayList<>(List.of("link set lo up"));
+        int linkMtu = LinkQueues.computeLinkMtu(network.hostMtu());
         for (int linkEnd : listLinkEnds(domainIndex)) {
             int farEnd = Wiring.getOppositeEnd(linkEnd);
             if (linkEnd < farEnd) {
                 commands.add("link add name %s mtu %d type veth peer name %s mtu %d netns %s"
                         .formatted(
                                 getLinkInterface(linkEnd),
-                                LinkQueues.LINK_MTU,
+                                linkMtu,
                                 getLinkInterface(farEnd),
-                                LinkQueues.LINK_MTU,
+                                linkMtu,
                                 getDomainNamespace(getDomainOfLinkEnd(farEnd)).getPath()));
             }
         }
         for (int endpoint : listPortOwners(domainIndex)) {
-            commands.add("link add name %s up type veth peer name %s netns %s"
+            commands.add("link add name %s mtu %d up type veth peer name %s mtu %d netns %s"
                     .formatted(
                             getAccessInterface(endpoint),
+                            network.hostMtu(),
                             HOST_INTERFACE,
+                            network.hostMtu(),
                             getHostNamespace(endpoint).getPath()));
         }
         runIp(getDomainNamespace(domainIndex), commands);
     }
 
-    private void createQueues(int domainIndex, Path objectFile) throws IOException {
+    private void createQueues(int domainIndex, String objectFile) throws IOException {
         List<String> commands = new ArrayList<>();
         for (int linkEnd : listLinkEnds(domainIndex)) {
             long capacityKbps =
@@ -230,9 +241,22 @@ final class OvsTopology implements AutoCloseable {
             String name = getAccessInterface(endpoint);
             commands.add("qdisc add dev " + name + " clsact");
             commands.add("filter add dev " + name + " ingress bpf direct-action " + LinkQueues.DROP_PROGRAM);
-            commands.add(LinkQueues.createAccessCommand(name, "'" + objectFile.toAbsolutePath() + "'"));
+            commands.add(LinkQueues.createAccessCommand(name, objectFile));
         }
         Command.run(getDomainNamespace(domainIndex).wrapCommand("tc", "-batch", "-"), commands);
+    }
+
+    private void attachLengthFilters(int domainIndex, String accessFile, String boundaryFile) throws IOException {
+        List<String> commands = new ArrayList<>();
+        for (int endpoint : listPortOwners(domainIndex)) {
+            commands.add(LengthFilter.createCommand(getAccessInterface(endpoint), accessFile));
+        }
+        for (int linkEnd : listLinkEnds(domainIndex)) {
+            if (getDomainOfLinkEnd(Wiring.getOppositeEnd(linkEnd)) != domainIndex) {
+                commands.add(LengthFilter.createCommand(getLinkInterface(linkEnd), boundaryFile));
+            }
+        }
+        runIp(getDomainNamespace(domainIndex), commands);
     }
 
     private void createBridges(int domainIndex) throws IOException {

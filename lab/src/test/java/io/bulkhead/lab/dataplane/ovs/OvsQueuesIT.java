@@ -1,5 +1,6 @@
 package io.bulkhead.lab.dataplane.ovs;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -7,7 +8,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.collect.Lists;
 import io.bulkhead.lab.dataplane.ovs.PacketSocket.CapturedFrame;
 import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.EthernetHeader;
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.PacketMatch;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.network.Domain;
 import io.bulkhead.model.network.Endpoint;
@@ -30,12 +33,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares the order of transmission, which does not depend on the machine's speed as a delay would. */
 @Tag("ovs")
@@ -50,6 +55,9 @@ class OvsQueuesIT {
     private static final int URGENT_PORT = 2;
     private static final int PORT_OFFSET = 36;
     private static final int LABEL_BYTES = 4;
+    private static final int ETHERNET_HEADER_BYTES = 14;
+    private static final int GOOSE_ETHER_TYPE = 0x88b8;
+    private static final long FIRST_STREAM_MAC = 0x010c_cd01_0000L;
     private static final int LOCAL_ENDPOINT = 2;
     private static final int SOURCE_IP = 0x0a000001;
     private static final int DESTINATION_IP = 0x0a000002;
@@ -64,6 +72,12 @@ class OvsQueuesIT {
                     new Endpoint("local", "near", DESTINATION_IP + 1)));
     private static final DomainInventory INVENTORY =
             Inventories.split(NETWORK, new Random(1)).domains().get(0);
+
+    private static final LegStart LOCAL_START = new LegStart(
+            NO_LABEL,
+            LOCAL_ENDPOINT,
+            NO_LABEL,
+            INVENTORY.getEndpoints(LOCAL_ENDPOINT).getSwitchPort());
 
     @TempDir
     private Path directory;
@@ -128,6 +142,43 @@ class OvsQueuesIT {
                 .containsOnly(Frames.GATEWAY_MAC.getLong());
     }
 
+    /** A stream's frames are delivered unchanged, so they have no mark that could select a queue. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void accessPortServesEthernetStreamsInOrder() throws IOException {
+        List<byte[]> frames = new ArrayList<>(Collections.nCopies(BULK_FRAME_COUNT, createStreamFrame(BULK_PORT)));
+        frames.add(createStreamFrame(URGENT_PORT));
+
+        List<ByteBuffer> captured = captureFrames(NETWORK, frames, FRAME_BYTES, dataPlane -> {
+            putStream(dataPlane, BULK_PORT, 0);
+            putStream(dataPlane, URGENT_PORT, 7);
+        });
+
+        checkState(captured.size() == frames.size(), "captured %s frames", captured.size());
+        assertThat(Lists.transform(captured, frame -> (int) frame.getShort(PORT_OFFSET))
+                        .indexOf(URGENT_PORT))
+                .isLessThan(BULK_FRAME_COUNT / 2);
+    }
+
+    /** Open vSwitch would accept 4 bytes more than it can send, and drop the rest of that frame's batch. */
+    @ParameterizedTest
+    @ValueSource(ints = {1500, 2000})
+    void oversizedFrameDropsNoOtherFrame(int hostMtu) throws IOException {
+        int fullFrameBytes = ETHERNET_HEADER_BYTES + hostMtu;
+        List<byte[]> frames = new ArrayList<>();
+        for (int count = 0; count <= BULK_FRAME_COUNT; count++) {
+            frames.add(createFrame(BULK_PORT, fullFrameBytes + 4));
+            frames.add(createFrame(URGENT_PORT, fullFrameBytes));
+        }
+
+        List<ByteBuffer> captured = captureFrames(NETWORK.withHostMtu(hostMtu), frames, fullFrameBytes, dataPlane -> {
+            putFlow(dataPlane, BULK_PORT, 0, LOCAL_START);
+            putFlow(dataPlane, URGENT_PORT, 7, LOCAL_START);
+        });
+
+        assertThat(captured).hasSize(BULK_FRAME_COUNT + 1);
+    }
+
     /** No protocol of the kernel takes this frame. {@link #captureOrder} reads the counter. */
     @Test
     void gooseFrameCountsAsNoDropOfItsAccessPort() throws IOException {
@@ -160,23 +211,29 @@ class OvsQueuesIT {
     /** With {@code isLocal}, the frames leave by the access port of {@link #LOCAL_ENDPOINT} instead of the link. */
     private List<ByteBuffer> captureFrames(int bulkPriority, int urgentPriority, List<byte[]> frames, boolean isLocal)
             throws IOException {
+        LegStart start = isLocal
+                ? LOCAL_START
+                : new LegStart(NO_LABEL, 1, NO_LABEL, INVENTORY.getLinks(0).getPortA());
+        return captureFrames(NETWORK, frames, FRAME_BYTES + (isLocal ? 0 : LABEL_BYTES), dataPlane -> {
+            putFlow(dataPlane, BULK_PORT, bulkPriority, start);
+            putFlow(dataPlane, URGENT_PORT, urgentPriority, start);
+        });
+    }
+
+    private List<ByteBuffer> captureFrames(
+            Network network, List<byte[]> frames, int minLength, Consumer<DataPlane> putRules) throws IOException {
         Optional<String> missingPrerequisite = OvsNetwork.findMissingPrerequisite();
         assumeTrue(missingPrerequisite.isEmpty(), () -> "Skipped: " + missingPrerequisite.orElseThrow());
-        try (OvsTopology topology = OvsTopology.build(NETWORK, directory);
+        try (OvsTopology topology = OvsTopology.build(network, directory);
                 PacketSocket sender = PacketSocket.openSender(topology.getHostNamespace(0));
                 PacketSocket capture = PacketSocket.openCapture(topology.getDomainNamespace(0));
                 BridgeWire wire = new BridgeWire(topology.getManagementSocket(0))) {
             DrivenSwitch bridge = new DrivenSwitch(INVENTORY, wire);
             DataPlane dataPlane = bridge.openDataPlane();
-            LegStart start = isLocal
-                    ? new LegStart(
-                            NO_LABEL,
-                            LOCAL_ENDPOINT,
-                            NO_LABEL,
-                            INVENTORY.getEndpoints(LOCAL_ENDPOINT).getSwitchPort())
-                    : new LegStart(NO_LABEL, 1, NO_LABEL, INVENTORY.getLinks(0).getPortA());
-            putFlow(dataPlane, BULK_PORT, bulkPriority, start);
-            putFlow(dataPlane, URGENT_PORT, urgentPriority, start);
+            putRules.accept(dataPlane);
+            OvsTopology.runIp(
+                    topology.getHostNamespace(0),
+                    List.of("link set %s mtu %d".formatted(OvsTopology.HOST_INTERFACE, network.hostMtu() + 4)));
             Command.run(
                     topology.getDomainNamespace(0).wrapCommand("tc", "-batch", "-"),
                     LinkQueues.createCommands(OvsTopology.getAccessInterface(LOCAL_ENDPOINT), CAPACITY_KBPS, false));
@@ -187,7 +244,7 @@ class OvsQueuesIT {
             for (byte[] frame : frames) {
                 sender.sendFrame(interfaceIndex, frame);
             }
-            List<ByteBuffer> captured = readFrames(capture, FRAME_BYTES + (isLocal ? 0 : LABEL_BYTES));
+            List<ByteBuffer> captured = readFrames(capture, minLength);
             // The controllers take this counter for a fault of the port.
             assertThat(Command.run(topology.getDomainNamespace(0)
                             .wrapCommand("ip", "-json", "-stats", "link", "show", OvsTopology.getAccessInterface(0))))
@@ -200,6 +257,25 @@ class OvsQueuesIT {
     private static void putFlow(DataPlane dataPlane, int port, int priority, LegStart start) {
         FlowMatch match = new FlowMatch(0, DESTINATION_IP, IpProtocol.UDP, port);
         dataPlane.putIngress(match, QueueClasses.fromPriority(priority), 100_000, new IngressEntry(1, start), null);
+    }
+
+    /** {@code port} only tells the streams apart. */
+    private static void putStream(DataPlane dataPlane, int port, int priority) {
+        EthernetHeader header = EthernetHeader.newBuilder()
+                .setDestinationMac(FIRST_STREAM_MAC + port)
+                .setEtherType(GOOSE_ETHER_TYPE)
+                .build();
+        FlowMatch match =
+                new FlowMatch(0, PacketMatch.newBuilder().setEthernet(header).build());
+        dataPlane.putIngress(
+                match, QueueClasses.fromPriority(priority), 100_000, new IngressEntry(1, LOCAL_START), null);
+    }
+
+    private static byte[] createStreamFrame(int port) {
+        return ByteBuffer.wrap(createFrame(port))
+                .putLong(0, (FIRST_STREAM_MAC + port) << Short.SIZE)
+                .putShort(12, (short) GOOSE_ETHER_TYPE)
+                .array();
     }
 
     private static List<ByteBuffer> readFrames(PacketSocket capture, int minLength) {
@@ -216,8 +292,14 @@ class OvsQueuesIT {
     }
 
     private static byte[] createFrame(int port) {
-        ByteBuffer frame = ByteBuffer.allocate(FRAME_BYTES).position(12).putShort((short) 0x0800);
-        frame.putShort((short) 0x4500).putShort((short) (FRAME_BYTES - 14)).putInt(0);
+        return createFrame(port, FRAME_BYTES);
+    }
+
+    private static byte[] createFrame(int port, int frameBytes) {
+        ByteBuffer frame = ByteBuffer.allocate(frameBytes).position(12).putShort((short) 0x0800);
+        frame.putShort((short) 0x4500)
+                .putShort((short) (frameBytes - ETHERNET_HEADER_BYTES))
+                .putInt(0);
         frame.put((byte) 64)
                 .put((byte) 17)
                 .putShort((short) 0)
