@@ -15,7 +15,7 @@ The packet's queue is known at its last switch only by its destination address, 
 | The DSCP | It overwrites what the host sent, and no filter can restore that. |
 | The source address, without restoring it | A station's switch forgets the gateway's address, and floods the packets to it. |
 
-**A mistake.** The queues first held 5.5 s, as a link's do. A model-made tester overloaded one access port, which admission permits. Its queue filled the daemon's one sending socket, and other ports lost 6 to 13%. They now hold 2 MB, and 20 full ones fit the socket even in short frames.
+**A mistake.** The queues first held 5.5 s, as a link's do. A model-made tester overloaded one access port, which admission permits. Its queue filled the daemon's one sending socket, and other ports lost 6 to 13%. A limit of 2 MB [was a mistake too](bug-access-queues-drop-frames.md).
 
 **Upgrade.** A LAN's exit entries wrote the source address, and the entries before them do now. A new leader writes those first, so no packet leaves with its sender's address.
 

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.base.Splitter;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.SwitchesConfig;
+import io.bulkhead.openflow.pipeline.LinkQueues;
+import io.bulkhead.openflow.pipeline.Queues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -264,6 +266,17 @@ class SwitchSetupIT {
                         "port 2 (eth2, endpoint pmu): no filter selects its queues",
                         "port 2 (eth2, endpoint pmu): no filter drops its frames above an MTU of 1500");
         assertOnlyBufferFaults(outputs.get(1), "br0");
+    }
+
+    /** The check omits the queues of a virtual access port. */
+    @Test
+    void accessQueuesAreThoseThatTheCheckRequires() throws Exception {
+        LinkQueues.Buffer buffer = LinkQueues.createAccessBuffer(100_000, 1500);
+
+        String output = runSuccessfully(SWITCH_HOST + readRecipe() + "tc -json qdisc show dev eth2\n");
+
+        String qdisc = "\"kind\":\"%s\"[^{]*\\{\"limit\":%d}".formatted(buffer.kind(), buffer.limit());
+        assertThat(Pattern.compile(qdisc).matcher(output).results()).hasSize(Queues.COUNT);
     }
 
     @Test

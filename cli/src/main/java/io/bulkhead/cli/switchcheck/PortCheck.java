@@ -270,7 +270,7 @@ final class PortCheck {
                     "ovs-vsctl set Port " + port.port.getString("name")
                             + " qos=@qos -- --id=@qos create QoS type=linux-noop");
         }
-        new QueueCheck(host, port.name(), capacityKbps, port.isPhysical(), isAccessPort)
+        new QueueCheck(host, port.name(), capacityKbps, port.isPhysical(), isAccessPort, network.hostMtu())
                 .findFault(port.subject)
                 .ifPresent(faults::add);
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.types.MacAddress;
 
 /** Compares the traffic control of one port's interface with {@link LinkQueues}. */
-record QueueCheck(Host host, String name, long capacityKbps, boolean isPhysical, boolean isAccessPort) {
+record QueueCheck(Host host, String name, long capacityKbps, boolean isPhysical, boolean isAccessPort, int hostMtu) {
     private static final Pattern CEILING = Pattern.compile(" ceil ([0-9.]+)([KMGT]?)bit ");
 
     /** tc prints only the leading digits of a rate. */
@@ -28,13 +28,15 @@ record QueueCheck(Host host, String name, long capacityKbps, boolean isPhysical,
             return Optional.empty();
         }
         List<String> remedy = new ArrayList<>(List.of("tc qdisc del dev " + name + " root 2>/dev/null || true"));
-        LinkQueues.createCommands(name, capacityKbps, isPhysical, getBufferBytes())
+        LinkQueues.createCommands(name, capacityKbps, isPhysical, createBuffer())
                 .forEach(command -> remedy.add("tc " + command));
         return Optional.of(new Fault(subject, String.join("; ", problems), remedy));
     }
 
-    private long getBufferBytes() {
-        return isAccessPort ? LinkQueues.ACCESS_BUFFER_BYTES : LinkQueues.computeBufferBytes(capacityKbps);
+    private LinkQueues.Buffer createBuffer() {
+        return isAccessPort
+                ? LinkQueues.createAccessBuffer(capacityKbps, hostMtu)
+                : LinkQueues.createLinkBuffer(capacityKbps);
     }
 
     private List<String> listProblems() throws IOException {
@@ -57,19 +59,21 @@ record QueueCheck(Host host, String name, long capacityKbps, boolean isPhysical,
             problems.add(
                     "its shaper does not count Ethernet's framing, so short frames queue in the device without priority");
         }
+        LinkQueues.Buffer expected = createBuffer();
+        String size = expected.limit() + " " + expected.unit();
         for (int queueId = 0; queueId < Queues.COUNT; queueId++) {
             String classId = LinkQueues.getClassId(queueId);
             String queueClass = findClass(classes, classId);
             JsonNode buffer = qdiscsByParent.getOrDefault(classId, Host.MAPPER.missingNode());
             if (!queueClass.contains(" prio " + queueId + " ") || !queueClass.contains(" rate 1Tbit ")) {
                 problems.add("queue " + queueId + " is not served in strict priority");
-            } else if (!buffer.path("kind").asText().equals("bfifo")
-                    || buffer.at("/options/limit").asLong() < getBufferBytes()) {
-                problems.add("queue " + queueId + " holds less than " + getBufferBytes()
-                        + " bytes, and drops permitted bursts");
-            } else if (isAccessPort && buffer.at("/options/limit").asLong() > getBufferBytes()) {
-                problems.add("queue " + queueId + " holds more than " + getBufferBytes()
-                        + " bytes, and can fill the socket that all ports share");
+            } else if (!buffer.path("kind").asText().equals(expected.kind())) {
+                problems.add("queue " + queueId + " is no " + expected.kind() + ", so it can drop permitted frames");
+            } else if (buffer.at("/options/limit").asLong() < expected.limit()) {
+                problems.add("queue " + queueId + " holds less than " + size + ", and drops permitted bursts");
+            } else if (isAccessPort && buffer.at("/options/limit").asLong() > expected.limit()) {
+                problems.add("queue " + queueId + " holds more than " + size
+                        + ", and can fill the socket that all ports share");
             } else if (!LinkQueues.listAddresses(queueId).stream()
                     .allMatch(address -> hasFilter(filters, address, classId))) {
                 problems.add("no filter selects queue " + queueId + " by its address");

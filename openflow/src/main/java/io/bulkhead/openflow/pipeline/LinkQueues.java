@@ -15,6 +15,7 @@ import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.STORE_CONSTANT_HAL
 import static io.bulkhead.openflow.pipeline.BpfProgram.Opcode.STORE_WORD;
 
 import io.bulkhead.model.QueueModel;
+import io.bulkhead.model.network.Network;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -44,11 +45,14 @@ public final class LinkQueues {
      */
     public static final BpfProgram ACCESS_PROGRAM = createAccessProgram();
 
-    /**
-     * The size of an access port's queues. No admission keeps them from filling, and the daemon's one sending socket is charged up
-     * to 13 times their bytes. If that is full, every port drops frames.
-     */
-    public static final long ACCESS_BUFFER_BYTES = 2_000_000;
+    /** The qdisc of each queue of a port, and its limit in {@code unit}. */
+    public record Buffer(String kind, long limit, String unit) {}
+
+    /** The daemon's one sending socket is charged for every queued frame. Four access queues of this size fit it. */
+    private static final long MAX_ACCESS_BUFFER_BYTES = 75_000_000;
+
+    /** In frames of 128 bytes, an access queue then holds 0.5 s of its line rate: the bursts of flows that reserve 60% of it. */
+    private static final long KBPS_PER_ACCESS_FRAME = 2;
 
     /** The destination addresses of queue 0. The first is that of Open vSwitch's BFD. */
     private static final List<MacAddress> CONTROL_MACS =
@@ -117,14 +121,26 @@ public final class LinkQueues {
         return Math.min(capacityKbps * QueueModel.BUFFER_MS / Byte.SIZE, MAX_BUFFER_BYTES);
     }
 
-    /** Returns the arguments of each command. With {@code isPhysical}, the shaper counts {@link #ETHERNET_FRAMING}. */
-    public static List<String> createCommands(String interfaceName, long capacityKbps, boolean isPhysical) {
-        return createCommands(interfaceName, capacityKbps, isPhysical, computeBufferBytes(capacityKbps));
+    public static Buffer createLinkBuffer(long capacityKbps) {
+        return new Buffer("bfifo", computeBufferBytes(capacityKbps), "bytes");
     }
 
-    /** {@code bufferBytes} is the size of each queue. */
+    /**
+     * No admission keeps an access port's queues from filling. Any other FIFO then returns an error, at which Open vSwitch drops the
+     * rest of its batch, with the frames of other queues.
+     */
+    public static Buffer createAccessBuffer(long capacityKbps, int hostMtu) {
+        long maxFrameCount = MAX_ACCESS_BUFFER_BYTES / Math.max(Network.DEFAULT_HOST_MTU, hostMtu);
+        return new Buffer("pfifo_head_drop", Math.min(capacityKbps / KBPS_PER_ACCESS_FRAME, maxFrameCount), "frames");
+    }
+
+    /** Returns the arguments of each command for a link. With {@code isPhysical}, the shaper counts {@link #ETHERNET_FRAMING}. */
+    public static List<String> createCommands(String interfaceName, long capacityKbps, boolean isPhysical) {
+        return createCommands(interfaceName, capacityKbps, isPhysical, createLinkBuffer(capacityKbps));
+    }
+
     public static List<String> createCommands(
-            String interfaceName, long capacityKbps, boolean isPhysical, long bufferBytes) {
+            String interfaceName, long capacityKbps, boolean isPhysical, Buffer buffer) {
         // The default burst suits only exact timers; this one lasts 1 ms.
         long burstBytes = capacityKbps / Byte.SIZE + LINK_MTU;
         List<String> commands = new ArrayList<>();
@@ -142,7 +158,8 @@ public final class LinkQueues {
             String classId = getClassId(queueId);
             commands.add("class add dev %s parent 10: classid %s htb prio %d %s quantum %d"
                     .formatted(interfaceName, classId, queueId, UNLIMITED_RATE, LINK_MTU));
-            commands.add("qdisc add dev %s parent %s bfifo limit %d".formatted(interfaceName, classId, bufferBytes));
+            commands.add("qdisc add dev %s parent %s %s limit %d"
+                    .formatted(interfaceName, classId, buffer.kind, buffer.limit));
             for (MacAddress address : listAddresses(queueId)) {
                 commands.add("filter add dev %s parent 10: protocol all prio 1 u32 match ether dst %s flowid %s"
                         .formatted(interfaceName, address, classId));

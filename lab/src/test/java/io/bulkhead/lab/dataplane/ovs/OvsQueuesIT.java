@@ -142,6 +142,18 @@ class OvsQueuesIT {
                 .containsOnly(Frames.GATEWAY_MAC.getLong());
     }
 
+    /** The bulk frames are too short to be captured, and their queue holds 1,000 of them. */
+    @Test
+    void fullAccessQueueDropsNoFrameOfAnotherQueue() throws IOException {
+        byte[] bulkFrame = createFrame(BULK_PORT, FRAME_BYTES / 5);
+        List<byte[]> frames = new ArrayList<>(Collections.nCopies(2_000, bulkFrame));
+        for (int count = 0; count <= BULK_FRAME_COUNT; count++) {
+            frames.addAll(List.of(bulkFrame, createFrame(URGENT_PORT)));
+        }
+
+        assertThat(captureFrames(0, 7, frames, true)).hasSize(BULK_FRAME_COUNT + 1);
+    }
+
     /** A stream's frames are delivered unchanged, so they have no mark that could select a queue. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
@@ -236,7 +248,11 @@ class OvsQueuesIT {
                     List.of("link set %s mtu %d".formatted(OvsTopology.HOST_INTERFACE, network.hostMtu() + 4)));
             Command.run(
                     topology.getDomainNamespace(0).wrapCommand("tc", "-batch", "-"),
-                    LinkQueues.createCommands(OvsTopology.getAccessInterface(LOCAL_ENDPOINT), CAPACITY_KBPS, false));
+                    LinkQueues.createCommands(
+                            OvsTopology.getAccessInterface(LOCAL_ENDPOINT),
+                            CAPACITY_KBPS,
+                            false,
+                            LinkQueues.createAccessBuffer(CAPACITY_KBPS, network.hostMtu())));
             dataPlane.start(1, bridge);
             bridge.flushChanges(dataPlane);
 
