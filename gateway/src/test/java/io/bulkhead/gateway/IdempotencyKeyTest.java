@@ -24,6 +24,7 @@ class IdempotencyKeyTest extends GatewayTestBase {
     /** Has every element, and the decisions up to {@code drainRevision}. */
     private static final class FakeDomain implements ConnectionListener<InteriorRequest, InteriorReply> {
         volatile long drainRevision = Long.MAX_VALUE;
+        volatile InteriorReply.Code code = InteriorReply.Code.OK;
 
         @Override
         public void onConnected(Connection<InteriorReply> connection, Identity peer) {
@@ -34,10 +35,7 @@ class IdempotencyKeyTest extends GatewayTestBase {
         public void onMessage(Connection<InteriorReply> connection, InteriorRequest request) {
             connection.send(InteriorReply.newBuilder()
                     .setRequestId(request.getRequestId())
-                    .setCode(
-                            request.getMinDrainRevision() > drainRevision
-                                    ? InteriorReply.Code.STALE
-                                    : InteriorReply.Code.OK)
+                    .setCode(request.getMinDrainRevision() > drainRevision ? InteriorReply.Code.STALE : code)
                     .build());
         }
 
@@ -119,6 +117,65 @@ class IdempotencyKeyTest extends GatewayTestBase {
         assertThat(retry.getJson()).isEqualTo(first.getJson());
         assertThat(listValues("/v1/audit", "entries", "action"))
                 .containsExactly("flow.switchover", "flow.switchover", "flow.put");
+    }
+
+    @Test
+    void retriedSwitchoverGetsItsFirstResponseAfterTheFlowHasGainedReceivers() throws Exception {
+        List<String> ids = cluster.putFlows(1);
+        cluster.installFlows(ids);
+        String path = "/v1/flows/" + ids.get(0) + "/switchover";
+        checkState(sendWithKey("POST", path, "") == 200);
+        cluster.parent.updateFlows(ids, flow -> flow.addReceiversBuilder());
+        checkState(cluster.send("POST", path, "").getStatus() == 400);
+
+        assertThat(sendWithKey("POST", path, "")).isEqualTo(200);
+    }
+
+    @Test
+    void retriedDrainGetsItsFirstResponseAfterTheDomainHasReachedItsLimit() throws Exception {
+        startDomain();
+        checkState(sendWithKey("PUT", FIRST_PATH, "") == 204);
+        domain.code = InteriorReply.Code.TOO_MANY_DRAINS;
+
+        assertThat(sendWithKey("PUT", FIRST_PATH, "")).isEqualTo(204);
+    }
+
+    @Test
+    void retriedUndrainGetsItsFirstResponseFromAGatewayThatLacksTheDomain() throws Exception {
+        String path = "/v1/drains/domain/member?domain=core";
+        cluster.parent.addSilentRegion(1, "other");
+        int indexWithoutMember = cluster.startGateway(Clock.systemUTC(), TIMEOUT);
+        cluster.parent.addSilentRegion(1, "member");
+        gatewayIndex = cluster.startGateway(Clock.systemUTC(), TIMEOUT);
+        checkState(sendWithKey("DELETE", path, "") == 204);
+        gatewayIndex = indexWithoutMember;
+
+        assertThat(sendWithKey("DELETE", path, "")).isEqualTo(204);
+    }
+
+    @Test
+    void rejectedDrainStaysRejectedAfterItsElementHasBeenAdded() throws Exception {
+        startDomain();
+        domain.code = InteriorReply.Code.NOT_FOUND;
+        Response first =
+                cluster.sendRequest(gatewayIndex, ADMIN_TOKEN, "PUT", FIRST_PATH, "", "Idempotency-Key", "key-1");
+        assertProblem(first, 404, "id", "core-1");
+        assertThat(cluster.sendRequest(gatewayIndex, ADMIN_TOKEN, "PUT", FIRST_PATH, "", "Idempotency-Key", "key-1")
+                        .getJson())
+                .isEqualTo(first.getJson());
+        domain.code = InteriorReply.Code.OK;
+
+        assertThat(sendWithKey("PUT", FIRST_PATH, "")).isEqualTo(404);
+        assertThat(listValues("/v1/audit", "entries", "action")).isEmpty();
+    }
+
+    @Test
+    void rejectedRevocationSparesALaterTokenOfThatName() throws Exception {
+        checkState(sendWithKey("DELETE", "/v1/tokens/reader", "") == 404);
+        cluster.send("POST", "/v1/tokens", "{\"name\": \"reader\", \"role\": \"viewer\"}");
+
+        assertThat(sendWithKey("DELETE", "/v1/tokens/reader", "")).isEqualTo(404);
+        assertThat(listValues("/v1/audit", "entries", "action")).containsExactly("token.create");
     }
 
     private void startDomain() throws IOException {

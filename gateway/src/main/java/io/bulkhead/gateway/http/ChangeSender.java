@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 
@@ -31,6 +32,8 @@ import java.util.function.Supplier;
 public final class ChangeSender {
     /** Half of the parent's limit, as is one assessment of a cut, so that two gateways get no refusal. */
     private static final int MAX_DRY_RUN_COUNT = 32;
+
+    private static final Set<Integer> STATE_REJECTION_STATUSES = Set.of(400, 404, 409);
 
     private final ParentLink parent;
     private final BatchWindow window;
@@ -94,20 +97,27 @@ public final class ChangeSender {
     }
 
     /**
-     * Gives a change whose checks have failed with {@code failure} the reply to an earlier attempt, if there was one. That
-     * attempt may have caused the failure, by making its element unknown.
+     * Runs {@code change}, whose checks depend on state that may differ between attempts. If they reject it, it gets the reply to
+     * an earlier attempt. Without one, the parent stores the rejection for the later attempts: only its status, since its text
+     * may name an interior element.
      */
-    public Future<?> recoverRetry(ApiRequest request, boolean isInterior, Throwable failure) {
-        if (request.findHeader("Idempotency-Key") == null
-                || !(failure instanceof ProblemException problem
-                        && problem.getProblem().status() == 404)) {
-            return Future.failedFuture(failure);
-        }
-        Caller.Builder caller = isInterior ? createInteriorCaller(request) : createCaller(request);
-        return parent.sendRequest(GatewayMessage.newBuilder().setCaller(caller).setFindReply(true))
-                .compose(reply -> reply.getOutcome().getCode() == Outcome.Code.NOT_FOUND
-                        ? Future.failedFuture(failure)
-                        : Future.succeededFuture(requireAcceptance(reply)));
+    public Future<LeaderMessage> runCheckedChange(
+            ApiRequest request, boolean isInterior, Supplier<Future<LeaderMessage>> change) {
+        return Future.succeededFuture().compose(unused -> change.get()).recover(failure -> {
+            int status = failure instanceof ProblemException problem
+                    ? problem.getProblem().status()
+                    : 0;
+            if (request.findHeader("Idempotency-Key") == null || !STATE_REJECTION_STATUSES.contains(status)) {
+                return Future.failedFuture(failure);
+            }
+            ByteString rejection = ByteString.copyFromUtf8(Integer.toString(status));
+            return parent.sendRequest(GatewayMessage.newBuilder()
+                            .setCaller(isInterior ? createInteriorCaller(request) : createCaller(request))
+                            .setStoreResponse(rejection))
+                    .compose(reply -> reply.getStoredResponse().equals(rejection)
+                            ? Future.failedFuture(failure)
+                            : Future.succeededFuture(requireAcceptance(reply)));
+        });
     }
 
     /**
@@ -184,6 +194,11 @@ public final class ChangeSender {
     }
 
     private static LeaderMessage requireAcceptance(LeaderMessage reply) {
+        if (reply.hasStoredResponse()) {
+            throw new ProblemException(
+                    Integer.parseInt(reply.getStoredResponse().toStringUtf8()),
+                    "an earlier attempt with this Idempotency-Key was rejected; use another key to try again");
+        }
         if (reply.getOutcome().getCode() != Outcome.Code.ACCEPTED) {
             throw ProblemException.forOutcome(reply.getOutcome());
         }

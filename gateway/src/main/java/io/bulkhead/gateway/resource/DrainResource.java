@@ -23,6 +23,7 @@ import io.bulkhead.protocol.Footprint;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.InteriorReply;
 import io.bulkhead.protocol.InteriorRequest;
+import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.OperationCommand;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
@@ -99,6 +100,15 @@ public final class DrainResource {
     }
 
     private Future<?> setDrain(ApiRequest request, boolean isDrained, String reason) {
+        // Not from the target, whose domain may have left the inventory since an earlier attempt.
+        String domain = request.findParameter("domain");
+        boolean isInterior =
+                domain != null && !parent.getInventory().listRegionIds().contains(domain);
+        return sender.runCheckedChange(request, isInterior, () -> sendDrain(request, isDrained, reason))
+                .compose(unused -> request.getResponse().setStatusCode(204).end());
+    }
+
+    private Future<LeaderMessage> sendDrain(ApiRequest request, boolean isDrained, String reason) {
         Target target = Target.parse(request, parent.getInventory());
         SetDrain change = SetDrain.newBuilder()
                 .setDrained(isDrained)
@@ -112,10 +122,7 @@ public final class DrainResource {
         Future<?> result = domain == null
                 ? setParentDrain(request, target, change)
                 : setInteriorDrain(request, target, domain, change);
-        return result.mapEmpty()
-                .recover(failure ->
-                        sender.recoverRetry(request, domain != null, failure).mapEmpty())
-                .compose(unused -> request.getResponse().setStatusCode(204).end());
+        return result.mapEmpty();
     }
 
     private Future<?> setParentDrain(ApiRequest request, Target target, SetDrain change) {

@@ -12,6 +12,7 @@ import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.Receivers;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.OperationCommand;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -45,30 +46,29 @@ public final class SwitchoverResource {
         }
         String flowId =
                 receiver == null ? pathId : Receivers.getFlowId(id, FlowSpecs.validateId("destination", receiver));
-        return parent.awaitCurrentMirror().compose(unused -> {
-            FlowRecord flow = parent.getMirror().findFlow(id);
-            if (flow != null && flowId.equals(id) && flow.getReceiversCount() > 0) {
-                throw new InvalidFieldException("destination", "", "is required for a flow with destinations");
-            }
-            return switchOverFlow(request, id, flowId);
-        });
+        return parent.awaitCurrentMirror()
+                .compose(unused -> sender.runCheckedChange(request, false, () -> sendSwitchover(request, id, flowId)))
+                .compose(reply -> sender.buildResponseOnce(
+                        request,
+                        () -> awaitActivePath(id, reply.getOutcome().getRevision())
+                                .map(flow -> Json.encodeValue(FlowView.create(flow, parent.getInventory())))))
+                .compose(body -> request.sendBody(200, "application/json", body));
     }
 
-    private Future<?> switchOverFlow(ApiRequest request, String id, String flowId) {
+    private Future<LeaderMessage> sendSwitchover(ApiRequest request, String id, String flowId) {
+        FlowRecord flow = parent.getMirror().findFlow(id);
+        if (flow != null && flowId.equals(id) && flow.getReceiversCount() > 0) {
+            throw ProblemException.forField(400, "destination", "", "is required for a flow with destinations");
+        }
         OperationCommand.Builder command = OperationCommand.newBuilder().setSwitchOver(flowId);
         long unchangedSinceMs = request.getLongParameter("unchanged_since_ms", 0, Long.MAX_VALUE, -1);
         if (unchangedSinceMs >= 0) {
             command.setUnchangedSinceMs(unchangedSinceMs);
         }
         return sender.sendChange(
-                        request,
-                        GatewayMessage.newBuilder().setCommand(command),
-                        ChangeSender.createAuditItem("flow.switchover", id, flowId.equals(id) ? "" : flowId))
-                .compose(reply -> sender.buildResponseOnce(
-                        request,
-                        () -> awaitActivePath(id, reply.getOutcome().getRevision())
-                                .map(flow -> Json.encodeValue(FlowView.create(flow, parent.getInventory())))))
-                .compose(body -> request.sendBody(200, "application/json", body));
+                request,
+                GatewayMessage.newBuilder().setCommand(command),
+                ChangeSender.createAuditItem("flow.switchover", id, flowId.equals(id) ? "" : flowId));
     }
 
     private Future<FlowRecord> awaitActivePath(String id, long version) {

@@ -19,6 +19,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, lists and revokes tokens. A secret exists only in the response that creates it. */
@@ -105,22 +106,35 @@ public final class TokenResource {
         if (name.equals(request.getToken().getName())) {
             throw ProblemException.forField(409, "name", name, "is the caller's own token; use another admin token");
         }
-        return parent.awaitCurrentMirror()
-                .compose(unused -> sender.sendChange(
-                        request,
-                        GatewayMessage.newBuilder()
-                                .setPutToken(requireToken(name).toBuilder().setRevoked(true)),
-                        ChangeSender.createAuditItem("token.revoke", name, "")))
-                .compose(unused -> request.getResponse().setStatusCode(204).end());
+        return changeToken(
+                request,
+                name,
+                "token.revoke",
+                token -> GatewayMessage.newBuilder()
+                        .setPutToken(token.toBuilder().setRevoked(true)));
     }
 
     private Future<?> resumeToken(ApiRequest request) {
-        String name = request.getPathId("name");
+        return changeToken(
+                request,
+                request.getPathId("name"),
+                "token.resume",
+                token -> GatewayMessage.newBuilder().setResumeToken(token));
+    }
+
+    private Future<?> changeToken(
+            ApiRequest request,
+            String name,
+            String action,
+            Function<TokenRecord, GatewayMessage.Builder> messageFactory) {
         return parent.awaitCurrentMirror()
-                .compose(unused -> sender.sendChange(
+                .compose(unused -> sender.runCheckedChange(
                         request,
-                        GatewayMessage.newBuilder().setResumeToken(requireToken(name)),
-                        ChangeSender.createAuditItem("token.resume", name, "")))
+                        false,
+                        () -> sender.sendChange(
+                                request,
+                                messageFactory.apply(requireToken(name)),
+                                ChangeSender.createAuditItem(action, name, ""))))
                 .compose(unused -> request.getResponse().setStatusCode(204).end());
     }
 
