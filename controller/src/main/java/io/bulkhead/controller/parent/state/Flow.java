@@ -346,7 +346,7 @@ public final class Flow {
     }
 
     public boolean isCompliant() {
-        if (pathsRevision != revision || livePaths.isEmpty() || !isAligned() || hasInvalidPath()) {
+        if (!wasPlaced() || livePaths.isEmpty() || !isAligned() || hasInvalidPath()) {
             return false;
         }
         // A victim's paths stay live until its source has confirmed their withdrawal.
