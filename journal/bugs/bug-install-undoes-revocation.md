@@ -9,9 +9,10 @@ The reverse order had a fault too. The install wrote a later list only to the si
 
 **Fix.** An authority never removes an entry, so a list is older than one that has all its entries and more. The install writes the latest list of the same authority to all directories of the master copy.
 A running process keeps its list instead of an older one, and still loads the other files.
+A new OpenFlow authority, also that of `certificate rotate-openflow-authority`, leaves out a replica that any peer's list revokes, and that command names them.
 
 Dates do not order the lists, since they have only seconds. Nor does the number of entries: a master copy that was restored from a backup can sign a shorter list with a new revocation, which must take effect.
 
 **Cost.** Copying back an earlier `crl.pem` takes effect only at a restart. A process cannot detect an older list at its start, so a carrier must put each list into its master copy too.
 
-**Tests.** `RevocationTest.installKeepsALaterRevocation` and `installAppliesTheRevocationsThatItBringsToAllProcesses`, and `CredentialsTest.olderRevocationListUndoesNoRevocationAndBlocksNoRotation`.
+**Tests.** `RevocationTest.installKeepsALaterRevocation`, `newOpenFlowAuthorityOmitsAReplicaThatOnlyItsPeersListRevokes` and `installAppliesTheRevocationsThatItBringsToAllProcesses`, and `CredentialsTest.olderRevocationListUndoesNoRevocationAndBlocksNoRotation`.

@@ -5,6 +5,8 @@ import io.bulkhead.transport.PemFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
 
@@ -54,12 +56,40 @@ public record OpenFlowAuthority(Deployment deployment, String domain) {
         if (!exists() || !ProcessNames.isReplica(replica) || !Files.exists(directory.resolve(PemFiles.CERTIFICATE))) {
             return;
         }
-        Certificates certificates = new Certificates(deployment);
-        if (!certificates.isRevoked(replica)) {
+        if (!isRevoked(replica)) {
             CertificateAuthority.open(getDirectory())
                     .reissueCertificate(
-                            certificates.readCertificate(replica), directory.resolve(PemFiles.OPENFLOW_CERTIFICATE));
+                            new Certificates(deployment).readCertificate(replica),
+                            directory.resolve(PemFiles.OPENFLOW_CERTIFICATE));
         }
+    }
+
+    /** Returns the replicas that {@link #replaceAuthority} leaves out. */
+    public List<String> listRevokedReplicas() throws IOException {
+        List<String> revoked = new ArrayList<>();
+        for (String replica : ProcessNames.getReplicaNames(domain)) {
+            if (isRevoked(replica)) {
+                revoked.add(replica);
+            }
+        }
+        return revoked;
+    }
+
+    /** Reads its peers' lists too, since an external domain has no reason to give a revoked replica the new one. */
+    private boolean isRevoked(String replica) throws IOException {
+        Path certificateFile =
+                deployment.getProcess(replica).getCredentialsDirectory().resolve(PemFiles.CERTIFICATE);
+        if (!Files.exists(certificateFile)) {
+            return false;
+        }
+        X509Certificate certificate = PemFiles.readCertificate(certificateFile);
+        for (String peer : ProcessNames.getReplicaNames(domain)) {
+            Path file = deployment.getProcess(peer).getCredentialsDirectory().resolve(PemFiles.REVOCATIONS);
+            if (Files.exists(file) && PemFiles.readRevocations(file).isRevoked(certificate)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Path getDirectory() {

@@ -65,6 +65,16 @@ final class RevocationTest {
     }
 
     @Test
+    void newOpenFlowAuthorityOmitsAReplicaThatOnlyItsPeersListRevokes() throws IOException {
+        new Certificates(utility).revoke(REVOKED_REPLICA);
+        utility.openAuthority().copyRevocations(getDirectory(carrier, ROTATED_REPLICA));
+
+        new OpenFlowAuthority(carrier, "carrier").replaceAuthority();
+
+        assertSwitchesRefuseRevokedReplica();
+    }
+
+    @Test
     void repeatedReplacementReplacesTheOpenFlowAuthority() throws Throwable {
         assertRepeatReplacesAuthority(
                 utility, "north", () -> new ProcessReplacement(utility).replaceProcess(OWN_REPLICA, null, null, true));
@@ -108,6 +118,10 @@ final class RevocationTest {
             assertThat(getDirectory(carrier, process).resolve(PemFiles.REVOCATIONS))
                     .hasSameBinaryContentAs(getDirectory(utility, OWN_REPLICA).resolve(PemFiles.REVOCATIONS));
         }
+        assertSwitchesRefuseRevokedReplica();
+    }
+
+    private void assertSwitchesRefuseRevokedReplica() throws IOException {
         X509Certificate revoked =
                 PemFiles.readCertificate(getDirectory(carrier, REVOKED_REPLICA).resolve(PemFiles.OPENFLOW_CERTIFICATE));
         assertThatThrownBy(() ->

@@ -112,6 +112,12 @@ public final class CertificateCommand {
             if (domains.contains(authority.domain())) {
                 authority.replaceAuthority();
                 getOutput().println(authority.describeInstallation());
+                List<String> revoked = authority.listRevokedReplicas();
+                getOutput()
+                        .println(
+                                revoked.isEmpty()
+                                        ? "It certifies all replicas, since no crl.pem in their directories of this master copy revokes one."
+                                        : "It leaves out the revoked " + String.join(", ", revoked) + ".");
             }
         }
     }
