@@ -6,8 +6,11 @@
 
 **Cause.** The dry run and the upload divided the rows into batches of 5,000, and ignored the limit of 8 MiB.
 
-**Fix.** Both use `Batches`, which applies both limits.
+**Fix.** Both use `Batches`, which also limits a batch to 2 MB.
+
+**What failed.** A limit of 8 MiB ignored the gateway's 1,000,000 JSON tokens: 5,000 flows that each excluded 200 domains with short IDs got 400.
+Six such dry runs in parallel would also exceed the gateway's 12 MiB of batches in progress.
 
 **Cost.** The command encodes each row twice.
 
-**Test.** `BatchesTest.limitsTheBodySize`.
+**Tests.** `BatchesTest.limitsTheBodySize` and `limitsTheTokenCount`.

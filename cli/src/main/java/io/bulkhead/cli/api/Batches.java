@@ -11,8 +11,11 @@ import java.util.List;
 
 /** Divides changes into the batches that a gateway accepts. */
 final class Batches {
-    /** The gateway's limit, less room for the enclosing object. */
-    private static final int MAX_CHANGES_BYTES = (8 << 20) - 1_024;
+    /**
+     * A gateway accepts 8 MiB, but only 1,000,000 JSON tokens, and 12 MiB of batches at once. This size meets both with the
+     * six parallel batches of {@link PutValidation}.
+     */
+    private static final int MAX_CHANGES_BYTES = 2_000_000;
 
     private static final ObjectMapper MAPPER = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

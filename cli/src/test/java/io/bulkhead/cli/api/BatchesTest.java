@@ -24,8 +24,15 @@ class BatchesTest {
         List<Integer> sizes = partitionCopies(
                 NARROW_FLOW.clone().addAllExcludeDomains(Collections.nCopies(120, "substation-123")), 5_000);
 
-        assertThat(sizes).hasSize(2);
-        assertThat(sizes.get(0)).isLessThan((8 << 20) / 2_040).isEqualTo(5_000 - sizes.get(1));
+        assertThat(sizes).hasSize(6).allMatch(size -> size < (2 << 20) / 2_040);
+        assertThat(sizes.stream().mapToInt(Integer::intValue).sum()).isEqualTo(5_000);
+    }
+
+    /** Each excluded domain is one of the 1,000,000 JSON tokens that a gateway parses. */
+    @Test
+    void limitsTheTokenCount() throws IOException {
+        assertThat(partitionCopies(NARROW_FLOW.clone().addAllExcludeDomains(Collections.nCopies(256, "d")), 5_000))
+                .allMatch(size -> size * (256 + 100) <= 1_000_000);
     }
 
     private static List<Integer> partitionCopies(FlowSpec.Builder flow, int count) throws IOException {
