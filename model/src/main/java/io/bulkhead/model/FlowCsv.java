@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +39,12 @@ final class FlowCsv {
     private static final Set<String> TYPED_FIELDS = Set.of("protocol", "port", "bandwidth_kbps", "max_latency_us");
 
     private static final int MIN_TYPED_CELL_COUNT = 2;
+
+    /** Every kind of flow states these. */
+    private static final Set<String> MANDATORY_FIELDS = Set.of("id", "source", "bandwidth_kbps", "max_latency_us");
+
+    private static final Set<String> NAME_FIELDS = Set.of("source", "destination", "protocol");
+    private static final Pattern LINE_END = Pattern.compile("\r\n?|\n");
 
     private record Header(List<String> linesAbove, String line, String delimiter) {}
 
@@ -152,7 +159,7 @@ final class FlowCsv {
                 sheet.addFatalError(
                         lineNumber,
                         "the quote in column " + (index + 1) + " opens a cell that spans several lines and contains a"
-                                + " flow's values; remove the stray quotes, or quote their cells and double them");
+                                + " flow's values; remove the stray quotes, or if the cell is a note, put it on one line");
                 return true;
             }
         }
@@ -164,11 +171,36 @@ final class FlowCsv {
         if (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {
             return false;
         }
-        List<String> lines = cell.lines().toList();
-        return resemblesFlow(IntStream.range(0, lines.size())
-                .flatMap(index -> streamTypedIndexes(
-                        stripCells(List.of(lines.get(index).split(Pattern.quote(delimiter), -1))),
-                        index == 0 ? columnIndex : 0)));
+        List<List<String>> lines = Arrays.stream(LINE_END.split(cell, -1))
+                .map(line -> stripCells(List.of(line.split(Pattern.quote(delimiter), -1))))
+                .toList();
+        // A list of numbers in a note has valid typed cells too.
+        return (hasRowWidths(lines) || hasFlowColumns(lines, columnIndex))
+                && resemblesFlow(IntStream.range(0, lines.size())
+                        .flatMap(index -> streamTypedIndexes(lines.get(index), index == 0 ? columnIndex : 0)));
+    }
+
+    /** Returns whether {@code lines} have as many cells as if they went from one column to the same column of a later row. */
+    private boolean hasRowWidths(List<List<String>> lines) {
+        return lines.stream().mapToLong(List::size).sum() == (lines.size() - 1L) * headings.size() + 1;
+    }
+
+    /** Returns whether {@code lines} reach all {@link #MANDATORY_FIELDS}, and have a letter in one of {@link #NAME_FIELDS}. */
+    private boolean hasFlowColumns(List<List<String>> lines, int columnIndex) {
+        Set<String> reachedFields = new HashSet<>();
+        boolean hasName = false;
+        for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
+            int index = lineIndex == 0 ? columnIndex : 0;
+            for (String cell : lines.get(lineIndex)) {
+                FlowColumn column = columnsByIndex.get(index++);
+                if (column != null) {
+                    String field = column.field().getName();
+                    reachedFields.add(field);
+                    hasName |= NAME_FIELDS.contains(field) && cell.chars().anyMatch(Character::isLetter);
+                }
+            }
+        }
+        return hasName && reachedFields.containsAll(MANDATORY_FIELDS);
     }
 
     private static boolean resemblesFlow(IntStream typedIndexes) {

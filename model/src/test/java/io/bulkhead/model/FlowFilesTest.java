@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -130,6 +131,9 @@ class FlowFilesTest {
                 dittoMarks.replace('\n', '\r'),
                 dittoMarks.replace("\n", "\r\n"),
                 dittoMarks.replace("# notes", "description"),
+                dittoMarks.replace("a,b,udp", "101,102,17"),
+                dittoMarks.replace("\nf2", "\n\nf2"),
+                dittoMarks.replace("2,2,3,\"", "2,2,3,row 1, rack 19\""),
                 REQUIRED_HEADER + ",notes\nf1,a,b,udp,1,2,3,\"Main\nf2,a,b,upd,2,2,3,x\nf3,a,b,udp,3,2,3,rack 19\"",
                 "notes," + REQUIRED_HEADER + "\n\",f1,a,b,udp,1,2,3\n\",f2,a,b,udp,2,2,3\n",
                 "id,source,destination,bandwidth_kbps,notes,max_latency_us,protocol,port\n"
@@ -164,6 +168,29 @@ class FlowFilesTest {
 
         assertThat(sheet.getErrors()).isEmpty();
         assertThat(sheet.getRows()).extracting(row -> row.spec().getId()).containsExactly("f1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            7 ! Polls the RTUs of bays/1, 2, 3, 4, 5, 6
+            7 ! IOAs:/1001,1002,1003,1004,1005,1006,1007
+            7 ! IOAs:/1,2,3,4,5,6,7,8,9,10,11,12/and 13
+            1 ! Feeders 1, 2, 3, 4, 5, 6/see drawing E-17
+            4 ! Bays 1, 2, 3/see drawing E-17, sheet 3
+            4 ! Bays 1, 2, 3, 4, 5, 6/see drawing E-17
+            """)
+    void acceptsNoteOfSeveralLinesThatListsNumbers(int columnIndex, String note) throws IOException {
+        List<String> headings = new ArrayList<>(List.of(REQUIRED_HEADER.split(",")));
+        List<String> cells = new ArrayList<>(List.of("f1", "a", "b", "udp", "1", "2", "3"));
+        headings.add(columnIndex, "description");
+        cells.add(columnIndex, '"' + note.replace('/', '\n') + '"');
+
+        FlowSheet sheet = parseSheet(String.join(",", headings) + "\n" + String.join(",", cells) + "\n", Format.CSV);
+
+        assertThat(sheet.getErrors()).isEmpty();
+        assertThat(sheet.getRows())
+                .extracting(row -> row.spec().getDescription())
+                .containsExactly(note.replace('/', ' '));
     }
 
     @Test
