@@ -14,6 +14,9 @@ public final class UnreadElements {
     /** Reported as working since, so their switches are read. */
     private final BitSet workingPorts = new BitSet();
 
+    /** The legs of the hops in use that the latest Hello lacked at an unread port. The child cannot report on them. */
+    public final Set<Long> legIds = new TreeSet<>();
+
     private boolean hasHello;
 
     /** Returns whether {@code hello} omits an element that all earlier ones listed. */

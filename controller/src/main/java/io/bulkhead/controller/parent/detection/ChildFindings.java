@@ -46,7 +46,7 @@ public final class ChildFindings {
     private final Table<Long, Integer, ImpairedLeg> legsByIdAndEndpoint = HashBasedTable.create();
     private final Map<Long, FlowFinding> findingsByFlowKey = new LinkedHashMap<>();
 
-    ChildFindings(BoundaryTopology topology, int domain, Findings findings) {
+    ChildFindings(BoundaryTopology topology, int domain, Findings findings, Set<Long> unreadLegIds) {
         this.domain = domain;
         downEndpoints = selectOwnEndpoints(topology, findings.getDownEndpointsList());
         disconnectedEndpoints = selectOwnEndpoints(topology, findings.getDisconnectedEndpointsList());
@@ -67,6 +67,12 @@ public final class ChildFindings {
                     endpointsOfLegs.add(leg.getEndpoint());
                 }
             }
+        }
+        for (long legId : unreadLegIds) {
+            ImpairedLeg reported = legsById.getOrDefault(legId, ImpairedLeg.getDefaultInstance());
+            legsById.put(
+                    legId,
+                    reported.toBuilder().setLegId(legId).setIsUnverified(true).build());
         }
         for (FlowFinding finding : findings.getFlowsList()) {
             FlowFinding copy = copyFinding(finding);

@@ -117,7 +117,8 @@ public final class FindingTracker {
             if (pending != null && changeLimits[domain].tryAcquire(nowNs)) {
                 boolean isFirst = findingsByDomain[domain] == null;
                 pendingByDomain[domain] = null;
-                findingsByDomain[domain] = new ChildFindings(context.topology(), domain, pending);
+                findingsByDomain[domain] = new ChildFindings(
+                        context.topology(), domain, pending, context.children().getChild(domain).unread.legIds);
                 linkFaults.setFindings(domain, pending, nowNs);
                 // A child's first findings precede the health of its flows.
                 nextScanNs = isFirst && !pending.equals(Findings.getDefaultInstance()) ? nowNs : earliestScanNs;

@@ -11,6 +11,7 @@ import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.protocol.FlowAssignment;
 import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.IngressStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +47,7 @@ final class DomainRecovery {
         unreadEndpoints = new HashSet<>(hello.getUnreadEndpointsList());
         unnamedRoutes = child.isRegion ? new HashSet<>(hello.getUnnamedRoutesList()) : Set.of();
         pendingRemovals = new HashSet<>(hello.getPendingRemovalsList());
+        child.unread.legIds.clear();
     }
 
     /** Returns the Hello's statuses. That of an assigned flow has its real key, and is unconfirmed until the domain answers. */
@@ -151,8 +153,12 @@ final class DomainRecovery {
         return unnamedRoutes.contains(label);
     }
 
-    void addUnreadBandwidth(long bandwidthKbps) {
-        unreadKbps += bandwidthKbps;
+    /** The child sends another Hello once it has read a switch, since the hop's rate is part of {@code unread_kbps}. */
+    void addUnreadHop(Hop hop, boolean isInUse) {
+        unreadKbps += hop.getRateKbps();
+        if (isInUse && hop.getRateKbps() > 0) {
+            child.unread.legIds.add(hop.getLegId());
+        }
     }
 
     /** Returns whether the domain lacks the latest commit of {@code direction}, which its unread switch may yet have. */
@@ -167,9 +173,9 @@ final class DomainRecovery {
         FlowTask.of(direction).isIngressUnread = isUnread;
         if (isUnread) {
             context.schedule.scheduleFlow(direction.owner);
-            addUnreadBandwidth(direction.copyHeldPaths().stream()
+            unreadKbps += direction.copyHeldPaths().stream()
                     .mapToInt(path -> path.bandwidthKbps)
-                    .reduce(direction.getSpec().getBandwidthKbps(), Math::max));
+                    .reduce(direction.getSpec().getBandwidthKbps(), Math::max);
         }
         return isUnread;
     }

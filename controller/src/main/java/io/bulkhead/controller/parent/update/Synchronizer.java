@@ -191,7 +191,7 @@ final class Synchronizer {
         } else if (isMissing && route.isDormant()) {
             context.paths.removeDormantRoute(route);
         } else if (isMissing && recovery.isPortUnread(expected.getEntryPort())) {
-            recovery.addUnreadBandwidth(expected.getRateKbps());
+            recovery.addUnreadHop(expected, route.isInUse());
         } else if (isMissing) {
             // A leg cannot be recreated from its ID, and an earlier leader may have shut the route.
             failures.failRoute(route, "domain " + context.children.getChild(domain).id + " lacks their hop", nowNs);
