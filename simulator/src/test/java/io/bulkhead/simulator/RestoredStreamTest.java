@@ -8,17 +8,20 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Receivers;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.Orphan;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream whose receivers have changed since the backup. They share one ingress entry and its meter. */
 class RestoredStreamTest {
+    private static final String SOURCE = getEndpointId("a", 1);
     private static final String LOCAL = getEndpointId("a", 0);
     private static final String IN_B = getEndpointId("b", 0);
     private static final String IN_C = getEndpointId("c", 0);
@@ -81,6 +84,33 @@ class RestoredStreamTest {
                 .matches(wire -> wire.to().getDomain().equals(storedDomain));
     }
 
+    /** Both forms of the stream have a copy in one ingress entry, which is on the switch of the boundary port. */
+    @Test
+    void streamInBothFormsGivesABystanderNoFault() {
+        start(true);
+        FlowSpec bystander =
+                chain.putFlow(chain.createFlow("a", "b").setSource(SOURCE).setDestination(IN_B), 1_000);
+        FlowSpec stored = chain.putFlow(createStream(6_000, IN_C), 1_000);
+        saveBackup();
+        chain.cluster.getGroup("west").saveBackup();
+        FlowSpec later = chain.putFlow(createStream(6_000).setDestination(IN_B), 6_000);
+        chain.cluster.getGroup("west").loseDisks(true, SECOND_NS);
+        chain.cluster.getGroup("a").loseDisks(false, SECOND_NS);
+        restoreParent();
+        assertThat(List.of(Receivers.listFlows(stored).get(0), later)).allMatch(chain::isForwarding);
+
+        chain.startTraffic(bystander);
+        chain.startTraffic(later);
+        chain.runForMs(40_000);
+        assertThat(chain.getRecord(bystander).getHealth().getCause()).isEqualTo(FlowHealth.Cause.NONE);
+        chain.fabric
+                .getEndpointSwitch(SOURCE)
+                .getPort(chain.fabric.getNetwork().getEndpoint(SOURCE).port())
+                .setSpeedKbps(10_000);
+        chain.runForMs(33_000);
+        assertThat(chain.getRecord(bystander).getHealth().getCause()).isEqualTo(FlowHealth.Cause.NONE);
+    }
+
     private void start(boolean hasRegions) {
         chain = new ChainFixture(
                 Conditions.FAST, hasRegions ? Map.of("a", "west", "b", "west", "c", "east") : Map.of(), "200 a b c");
@@ -89,7 +119,7 @@ class RestoredStreamTest {
     private static FlowSpec.Builder createStream(int bandwidthKbps, String... receivers) {
         return FlowSpec.newBuilder()
                 .setId("samples")
-                .setSource(getEndpointId("a", 1))
+                .setSource(SOURCE)
                 .addAllDestinations(List.of(receivers))
                 .setGroupIp(239 << 24 | 1)
                 .setPort(4713)

@@ -196,11 +196,6 @@ public final class IngressFlow {
         return match.withReceiver(0);
     }
 
-    /** Returns whether its ingress entry may send each packet more than once. */
-    public boolean hasCopies() {
-        return isDuplicated() || match.getReceiver() != 0;
-    }
-
     /** Returns those of {@link #paths} that carry packets. */
     public List<FlowPath> listActivePaths() {
         return paths.size() < 2 || isDuplicated() ? paths : paths.subList(0, 1);

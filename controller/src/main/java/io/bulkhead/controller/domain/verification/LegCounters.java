@@ -6,6 +6,7 @@ import io.bulkhead.controller.domain.ingress.IngressTable;
 import io.bulkhead.controller.domain.state.DomainContext;
 import io.bulkhead.controller.domain.transit.HopTable;
 import io.bulkhead.model.AccessPort;
+import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.PortCounters;
 import io.bulkhead.openflow.DataPlane.RuleCount;
 import io.bulkhead.openflow.RuleId;
@@ -24,6 +25,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -187,13 +189,14 @@ public final class LegCounters {
     private void applyRound(Round ended, long nowNs) {
         probesByPort.values().forEach(probes -> probes.newMissingCount = 0);
         Int2ObjectMap<IntSet> entryPortsByEndpoint = new Int2ObjectOpenHashMap<>();
+        Set<FlowMatch> streamsWithReceivers = collectStreamsWithReceivers(ended.ruleCounts);
         for (RuleCount count : ended.ruleCounts) {
             if (count.id() instanceof ExitCounterId exit) {
                 ended.countsBySink.put(getExitKey(exit.boundaryPort(), exit.routeLabel()), count.packetCount());
             } else if (count.id() instanceof ProbeLimitId limit) {
                 getProbes(limit.boundaryPort()).addReading(count.packetCount());
             } else if (count.id() instanceof IngressId ingress) {
-                addFlow(ingress, count.packetCount());
+                addFlow(ingress, count.packetCount(), streamsWithReceivers);
                 balances.addFlow(ingress.match(), count.packetCount() + count.droppedCount());
             } else if (count.id() instanceof HopId id) {
                 HopTable.InstalledHop hop = hops.findHop(id.routeLabel(), id.boundaryPort());
@@ -260,13 +263,26 @@ public final class LegCounters {
         });
     }
 
-    private void addFlow(IngressId id, long packetCount) {
+    /** The single-destination form of such a stream, as after a restore, is one more copy in its receivers' entry. */
+    private static Set<FlowMatch> collectStreamsWithReceivers(List<RuleCount> ruleCounts) {
+        Set<FlowMatch> matches = new HashSet<>();
+        for (RuleCount count : ruleCounts) {
+            if (count.id() instanceof IngressId ingress && ingress.match().getReceiver() != 0) {
+                matches.add(ingress.match().withReceiver(0));
+            }
+        }
+        return matches;
+    }
+
+    private void addFlow(IngressId id, long packetCount, Set<FlowMatch> streamsWithReceivers) {
         IngressFlow flow = flows.findFlow(id.match());
         FlowPath path = flow == null ? null : FlowPath.findVersion(flow.listActivePaths(), id.version());
         // A copy that leaves the domain at its ingress switch bypasses the exit counter.
         if (flow == null
                 || path == null
-                || (flow.hasCopies() && path.route != null && path.getLeg().getLinkCount() == 0)) {
+                || (path.route != null
+                        && path.getLeg().getLinkCount() == 0
+                        && (flow.isDuplicated() || streamsWithReceivers.contains(flow.getSharedMatch())))) {
             return;
         }
         AccessPort destination = flow.destination;

@@ -50,10 +50,11 @@ final class PortReservations {
         for (PortCondition port : Set.copyOf(accessPorts.values())) {
             port.outbound.reservedKbps = Math.max(port.outbound.reservedKbps / 2, widestHopsKbps.get(port.number));
         }
-        Set<FlowMatch> countedStreams = new HashSet<>();
+        // The flows of one stream, in either form, share the packets that the source sends.
+        Set<FlowMatch> countedMatches = new HashSet<>();
         for (IngressFlow flow : flows.getFlows()) {
             int bandwidthKbps = flow.paths.isEmpty() ? 0 : flow.paths.get(0).bandwidthKbps;
-            if (bandwidthKbps > 0 && (!flow.hasCopies() || countedStreams.add(flow.getSharedMatch()))) {
+            if (bandwidthKbps > 0 && countedMatches.add(flow.getSharedMatch())) {
                 accessPorts.get(flow.source.getNumber()).inbound.reservedKbps += bandwidthKbps;
             }
             for (FlowPath path : flow.listActivePaths()) {
