@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +45,7 @@ public final class ControllerProcess extends ReplicaProcess {
     private final ControllerLoop loop = new ControllerLoop(this::onControllerException, this::fail);
     private final Leadership leadership;
     private final Replica replica;
+    private final List<Member> peers;
 
     /** Starts the replica in {@code directory}, without waiting for its peers. */
     public ControllerProcess(ProcessDirectory directory, DomainFactory domainFactory, RegionFactory regionFactory)
@@ -69,8 +71,9 @@ public final class ControllerProcess extends ReplicaProcess {
             leadership = new Leadership(
                     tier, new StoredInventory(directory, tier.getInventoryRules()), loop, workers, this::fail);
             long storeBytes = STORE_BYTES_PER_INVENTORY_BYTE * Files.size(directory.getInventoryFile());
-            replica = addResource(Replica.start(
-                    createReplicaConfig(config, directory, credentials, peerAddresses), storeBytes, leadership, loop));
+            ReplicaConfig replicaConfig = createReplicaConfig(config, directory, credentials, peerAddresses);
+            peers = replicaConfig.peers();
+            replica = addResource(Replica.start(replicaConfig, storeBytes, leadership, loop));
             transport.listen(
                     config.getListenAddress(Service.ADMINISTRATION),
                     new MessageProtocol<>(
@@ -125,11 +128,19 @@ public final class ControllerProcess extends ReplicaProcess {
         }
     }
 
-    /** The controller's memory may be half changed, so the next leader builds a new one from the store. */
+    /**
+     * The controller's memory may be half changed, so the next leader builds a new one from the store. This replica's store may be
+     * the cause, and it could win every election, so it hands over. A fixed choice could be down, or hand back.
+     */
     private void onControllerException(RuntimeException cause) {
         LOG.error("The controller has failed; ending term {}", leadership.getTermNumber(), cause);
         leadership.stopController();
-        replica.stepDown();
+        if (peers.isEmpty()) {
+            replica.stepDown();
+        } else {
+            replica.transferLeadership(
+                    peers.get(ThreadLocalRandom.current().nextInt(peers.size())).id());
+        }
     }
 
     private static ReplicaConfig createReplicaConfig(

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +84,26 @@ final class ControllerProcessTest {
         await().atMost(Duration.ofMinutes(1)).until(() -> terms.size() >= 3);
         assertThat(terms).isSorted().doesNotHaveDuplicates();
         assertThat(hasStaleCallbackRun).isFalse();
+    }
+
+    @Test
+    void anotherReplicaLeadsIfOneCannotBuildItsController() throws IOException {
+        AtomicReference<String> firstLeader = new AtomicReference<>();
+        AtomicBoolean hasOtherLeader = new AtomicBoolean();
+        for (String name : ProcessNames.getReplicaNames("west")) {
+            DomainFactory failingOnFirstLeader = (inventory, store, environment, dataPlane) -> {
+                firstLeader.compareAndSet(null, name);
+                if (name.equals(firstLeader.get())) {
+                    throw new IllegalStateException("the store of " + name + " is inconsistent");
+                }
+                hasOtherLeader.set(true);
+                return DomainFactory.STANDARD.createLeader(inventory, store, environment, dataPlane);
+            };
+            processes.add(
+                    new ControllerProcess(deployment.getProcess(name), failingOnFirstLeader, RegionFactory.STANDARD));
+        }
+
+        await().atMost(Duration.ofMinutes(1)).untilTrue(hasOtherLeader);
     }
 
     @Test
