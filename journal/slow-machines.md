@@ -83,3 +83,22 @@ On 16 cores the controllers use 14.5 before the cut, and the times are those of 
 
 Without plans, that is slower than the 2.7 to 3.1 s of [an earlier build](where-the-time-goes.md#version-060-on-one-machine) on another host. No run has shown whether the host is the cause, or the later fixes,
 of which the omission of the parent's pauses from the wait for grants is the likeliest.
+
+## Other cuts, at the end of version 0.6.0
+
+Single runs of 8a2233ef on that kind of machine. *Wait* is the time for which its vCPUs waited for their host. The last two rows are of `regions-large`.
+
+| Scenario | Wait, s | p99, s | Goal, s | Independent checker | False refusals during the run | Late flows after 2, 5 and 10 s | Inversions after 10 s (disconnected) |
+| --- | ---: | ---: | ---: | --- | ---: | --- | --- |
+| `fiber-cut-partial` | 165 | 4.0 | 2 | passes | 23 | 38, 0, 0 | 352 (0) |
+| `fiber-cut-double` | 258 | 9.1; 12.0 | 2 | passes | 5,792 | 959, 1,916, 1,315 | 143 (14); 4 (4) |
+| `busy-links-cut` | 76 | 8.8 | 2 | passes | 4,120 | 1,060, 1,941, 1,232 | 75 (1) |
+| `carrier-cut` | 76 | 10.2 | 4 | **4 false refusals at the end** | 9,838 | 814, 1,830, 1,270 | 71 (1) |
+| `blackhole` | 145 | | 4 | **4 false refusals at the end** | 10,517 | | |
+| `fiber-cut-leader-pause` | 18 | 4.5 | 4 | passes | 708 | 949, 8, 0 | 416 (0) |
+| `fiber-cut-leader-kill` | 151 | 5.7 | 4 | passes | 56 | 62, 1,901, 0 | 353 (0) |
+| `fiber-cut-parent-down` | 60 | 20.5, or 17.5 from the restart | 8 | passes | 118 | 0, 39, 39 | 0 |
+| `cut` | 1 | 4.4 | 4 | passes | not recorded | 1,177, 59, 0 | 34 (0) |
+| `cut-compromised` | 40 | 13.3 | | passes | not recorded | 1,389, 1,874, 655 | 0 |
+
+**Every goal is missed,** and the cuts of `wolders` are slower than [the earlier single runs](where-the-time-goes.md#other-cuts-1), mostly on a busier host. No alternating run has shown how much of that is the code's.
