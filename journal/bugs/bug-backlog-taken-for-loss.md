@@ -1,5 +1,7 @@
 # A queue's backlog was taken for loss
 
+Since then, the test of a backlog in a domain without controllers passes, and the other two pins were [replaced as limits](../replaced-tests.md#pinned-tests-that-asked-for-more-than-the-promise).
+
 **Found by** a model-made fault test, on Open vSwitch.
 
 **Symptom.** Conforming flows of priority 4 started together, and a flow of priority 0 waited 1.5 to 2.5 s in a queue. On the first boundary link, its only

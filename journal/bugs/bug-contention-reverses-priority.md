@@ -12,7 +12,7 @@
 
 **Test.** `flowsThatFindTheFirstDetourFullKeepTheirOrder`, whose three cases without a plan fail without the fix.
 
-## A hold does not yield to a second search (open)
+## A hold does not yield to a second search (since fixed)
 
 **How it shows.** Two flows of priority 7 choose a detour that fits one. In the same pass a flow of priority 0 holds the other detour, so the second urgent flow stays `refused`.
 By reading, the same holds for a flow that starts its first search while a more urgent one awaits the answer that a link inside a domain is full.
@@ -22,7 +22,7 @@ For an interior link, each rank would have to await the answers of the one befor
 
 **Tests,** expected to fail: `flowThatFindsABoundaryLinkFullPrecedesALowerPriorityOnTheSecondDetour` and `flowThatFindsAnInteriorLinkFullPrecedesALowerPriorityOnTheSecondDetour`.
 
-## A flow whose domain fails over at the cut (open)
+## A flow whose domain fails over at the cut (since fixed)
 
 **How it shows.** The leader of the urgent flow's source domain crashes at the cut. `Refusals.admitEndpoint` postpones the flow, which holds nothing meanwhile, and priority 0 takes the detour.
 

@@ -1,5 +1,7 @@
 # `deleted` showed while a switch still had the flow
 
+The pin of the lying region was later [replaced as a limit](../replaced-tests.md#pinned-tests-that-no-design-can-pass).
+
 **Found by** the simulator's seeds. Three causes were suspected.
 
 | Case | Result |

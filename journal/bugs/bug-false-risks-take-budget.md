@@ -1,6 +1,6 @@
 # A liar's interior risks take the budget of other plans
 
-What this page calls open was fixed by [plans as cached holds](../plans-as-holds.md).
+What this page calls open was fixed by [plans as cached holds](../plans-as-holds.md), apart from the plans for other interior risks, which are a [known issue](../../docs/known-issues.md).
 
 **Open.** `PlanWeaknessTest.falseInteriorRisksTakeNoBudgetOfOtherPlans` is expected to fail. The liar takes at most one entry for each flow, from the smallest plans. Their flows are then negotiated after a cut.
 

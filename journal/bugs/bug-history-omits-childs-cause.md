@@ -1,5 +1,7 @@
 # A history gave the previous cause for a move that a child had made
 
+The limit was [fixed later](../status-without-evidence.md#unlogged-facts), and both pins pass.
+
 **Found by** a model-made tester, on real processes.
 
 **Symptom.** A region repaired a flow, or moved it for a drain, and the entry repeated the flow's previous cause, such as `request`. The test showed the same for a domain's repair of a local flow.

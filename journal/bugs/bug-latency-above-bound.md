@@ -1,5 +1,7 @@
 # A flow above its latency bound stayed `ok`
 
+The two cases that this page calls open now [show `latency_unverified`](../status-without-evidence.md#latency-that-cannot-be-proven), which moves no flow, and their tests [expect only that](../replaced-tests.md#weaker-than-in-040-because-the-product-changed).
+
 **Found by** model-made fault tests, on Open vSwitch.
 
 **Symptom.** With a bound of 60 ms, a flow took 81 ms: 40 ms on its first leg, declared or in excess, and 40 ms on a boundary link. With a bound of 175 ms, another took 191 ms on

@@ -1,5 +1,7 @@
 # A route with over 750 ms of latency was refused
 
+The limit was [fixed later](../status-without-evidence.md#unlogged-facts), and its pin passes.
+
 **Found by** a model-made tester, on real processes.
 
 **Symptom.** A flow with a bound of 5 s, whose only path had 1.5 s, was refused with `no_path`.

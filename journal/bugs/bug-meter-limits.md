@@ -1,4 +1,6 @@
-# What a meter cannot do (open)
+# What a meter cannot do (partly open)
+
+The tests below have since passed or been [replaced](../replaced-tests.md): [headroom](../headroom.md) gave each flow its whole bandwidth, and only [slow routes](bug-unpadded-frames.md) and [a hop's burst](bug-neighbour-burst-delays-others.md) stay open.
 
 **Found by** model-made testers and [reviews](../loosened-checks.md), after [the meters were widened](bug-conforming-flows-lose-packets.md). The tests that open each
 section are in `QueueAndMeterTest`, and are expected to fail. The arguments assume what the project fixes: plain OpenFlow 1.3 as Open vSwitch has it, labels, and

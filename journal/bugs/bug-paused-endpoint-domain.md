@@ -1,4 +1,6 @@
-# A damaged flow that ends in a paused domain stays pending for 3 s (open)
+# A damaged flow that ends in a paused domain stays pending for 3 s (since fixed)
+
+[The allocator](../allocator.md) has since fixed this, and the test passes.
 
 **Found by** the lab, in `wolders` `fiber-cut-domain-pause`; a model-made review named the cause.
 

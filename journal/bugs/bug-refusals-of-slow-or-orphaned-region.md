@@ -1,5 +1,7 @@
 # Refusals beside a slow region, and while the top group is down
 
+Both tests that this page expects to fail now pass.
+
 Both were found as limits of [regions](../../docs/deployment.md#regions), and both are fixed in part. The tests are in `FalseRefusalTest`.
 
 ## A slow honest region

@@ -1,5 +1,7 @@
 # A flow never got around a liar inside a region
 
+The pinned test now passes, and [a later sweep](../faults-in-regions.md) has what remains.
+
 - **Found by** two seeds, a model-made tester, and a sweep of 400 small three-tier networks with one liar and one flow that could avoid it.
 - **Symptom:** in 39 of the 400, the flow was still refused, or still in a blackhole, after 15 s. Without regions, none of 200 took more than 1.4 s.
 - **Causes:** after a loss the top group excluded the link before the observer for 3 s, even if every path needed it. The region's last resorts lapse after the same 3 s,

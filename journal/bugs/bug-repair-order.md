@@ -1,5 +1,7 @@
 # Flows of low priority were restored before those of high priority
 
+Both tests that this page expects to fail now pass.
+
 **Found by** a model-made tester, on real processes.
 
 **Symptom.** After a cut that left too little capacity, flows of priority 0 were restored and one of priority 7 was refused. A domain restored one wide flow

@@ -1,5 +1,7 @@
 # After a restart of the parent, flows on a lossy or slow boundary link showed `ok`
 
+Impairments have since been [logged](../status-without-evidence.md#unlogged-facts), which replaced the timeouts below, and the pinned test passes.
+
 **Found by** a model-made tester, on Open vSwitch.
 
 **Symptom.** After a restart of all replicas, a flow with 30% loss was `ok` for 4 s, and one with 60 to 140 ms of delay for 27 to 36 s.

@@ -1,5 +1,7 @@
 # Flows that fit stay refused after a large blackhole
 
+`RetryBacklogTest` passes since [the allocator](../allocator.md), but late refusals at full size are still a [known issue](../../docs/known-issues.md).
+
 **Open.** Found by the independent checker, in `wolders` `blackhole` and `covert-blackhole`.
 
 **Symptom.** At the end of the lab's final listing, about 21 s after the compromise, up to 22 of about 6,700 refused flows fit in capacity that has been free for over 2 s. They are installed some seconds later.

@@ -1,4 +1,4 @@
-# A second return to the same old disks removes a later flow's hop (open)
+# A second return to the same old disks removes a later flow's hop (since fixed)
 
 **Found by** a model-made tester, on real processes. The [fix for a switch that never connected](bug-absent-switch-keeps-deleted-hops.md) caused it.
 

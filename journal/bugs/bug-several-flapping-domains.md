@@ -1,5 +1,7 @@
 # Each flapping domain delays a reroute by a deadline
 
+The pinned test now passes, since each further liar costs only [a quarter of a deadline](../../docs/security.md#limits).
+
 Partly fixed.
 
 - **Found by** a model-made review of the reroute bound.

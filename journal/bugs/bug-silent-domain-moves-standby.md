@@ -1,5 +1,7 @@
 # A switch without tables has a working standby in its domain replaced
 
+This was fixed later, and the test [passes unchanged](../replaced-tests.md#pinned-tests-that-asked-for-more-than-the-promise).
+
 - **Found by** a three-tier seed of the simulator with frequent losses of disks, at e6f439c7. Its number was not recorded, so the test was written from [its description](../simulator-coverage.md#seeds-with-frequent-losses-of-disks).
 - **Symptom:** a switch restarts while it is disconnected, and drops its packets. Another flow's standby, which crosses the domain in a working switch, is replaced make-before-break (`FAIL_STATIC`).
   Two tiers suffice, and no disk has to be lost. In 72 scripted runs in which that path was the flow's active one, it stayed.

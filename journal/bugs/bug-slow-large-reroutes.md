@@ -1,5 +1,7 @@
 # Large reroutes without a usable plan miss 2 s (open)
 
+The pin was later [replaced](../replaced-tests.md#pinned-tests-that-asked-for-more-than-the-promise), and the [known issues](../../docs/known-issues.md) have the present times.
+
 **Found by** the lab, in the `wolders` scenarios with a second fault.
 
 **Cause.** They are bound by CPU time, on one 32-core machine. After a restart of the parent, in seconds from the start of its processes:

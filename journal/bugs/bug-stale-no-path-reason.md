@@ -1,4 +1,4 @@
-# A `latency_bound` refusal shows `no_path` after a region's failover (open)
+# A `latency_bound` refusal shows `no_path` after a region's failover (since fixed)
 
 **Found by** a model-made tester, on real processes.
 

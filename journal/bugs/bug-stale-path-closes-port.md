@@ -1,5 +1,7 @@
 # One disconnected switch closed a boundary link to every flow
 
+The limit was fixed later, and its pin passes.
+
 **Found by** two model-made testers, on real processes with Open vSwitch: as a control run that never installed its flow, and as an outage after two
 neighbouring switches failed together.
 
