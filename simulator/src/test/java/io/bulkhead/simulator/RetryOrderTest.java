@@ -113,6 +113,7 @@ class RetryOrderTest {
         fixture.simulation.cluster().getGroup("w").setMessageDelay(delayMs * MS);
 
         cutDuct(0);
+        fixture.runForMs(5_000);
 
         assertGotTheLink(urgent);
     }
@@ -142,7 +143,7 @@ class RetryOrderTest {
     private void cutDuct(long urgentSourceDelayMs) {
         fixture.simulation.cluster().getGroup("u").setMessageDelay(urgentSourceDelayMs * MS);
         ductLinks.forEach(link -> fixture.simulation.fabric().setLinkCut(link, true, 0));
-        fixture.runForMs(10_000);
+        fixture.runForMs(5_000);
     }
 
     private void assertGotTheLink(FlowSpec urgent) {
