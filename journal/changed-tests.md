@@ -96,3 +96,18 @@ A model-made review, by a model that wrote none of these changes. The verdicts c
 | `IdleCollectorTest` has four other tests | It tested a class that 570bfd1a deleted. The present one, of a9143a56, has the same name and another rule. | Yes for the rule: exact samples, with a burst, slow garbage and a small eden. **It does not run `fillEden`,** which the old test did on a fake pool. That loop now reads the JVM's own pool, and changes no answer. |
 | `LostDecisionsTest`: `isBarred` became `isExcluded` | No | Yes: only names have changed. |
 | `RefusalCheck`: a witness became a counterexample; `checkPreemptions` is new | No | Stricter: it adds `preemption_missed`. The earlier searches count no reservation as free, and keep their budgets. |
+
+## Changes after 4b0a071e
+
+A model-made review, by a model that wrote none of these changes. Its own three edits have had no second review.
+
+| Test and change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| d92ddee8: `GROUP_DIVERSITY` lets a provisional path overlap an orphan's | Yes: [the manual](../docs/flows.md#diversity-groups) permits it while a member's paths are unknown. | **Too wide, and narrowed.** The former orphan's path could be overlapped for good. Now the provisional path must appear within a commit's delay of that flow's installation, or before. A path that shows as regular, and installed members, are checked as before. |
+| c714877d: a flow within one switch may get a new version after all interior links of that switch were down | Yes: [such a switch](../docs/guarantees.md#links-and-switches) is taken for dead if it is disconnected too. | **Too wide, and narrowed.** It needed no disconnection, so one cut of a leaf's only link excused any later change of that flow. Now the switch must have been disconnected, and the new path stay within it. The outages need not coincide. A removed or shut entry still fails. |
+| c35c81f3: all cases of `RetryOrderTest` wait 10 s after the cut instead of 5 | No: only a new case has rounds that need the time. | **Weaker, and restored** for the earlier cases. |
+| `RandomScenarioTest`: seed 126 lost its pin | The bug is fixed. | Stricter: all checks of that seed run again, and `RetiredRouteTest` has the bug's own cases. |
+| `BatchesTest.limitsTheBodySize` expects 6 batches instead of 2 | The limit fell from 8 to 2 MiB on purpose. | Yes: the same rows, and each batch is bounded. |
+| Pins that pass, in `EndpointChangeTest`, `InventoryUpdateTest`, `RegionStatusTest` and `RetryOrderTest` | No | Stricter: their assertions are unchanged. |
+| `OvsQueuesIT`, and the lab's Open vSwitch has the documented MTUs and length filters | No | Yes: the same frames and assertions, on the documented setup. Read, not run. |
+| `BystanderTest`, `CredentialsTest`, `FakeParent`, `IdempotencyKeyTest`, `PlanWeaknessTest`, `RegionFreezeTest`, `ReplicaTest`, `RetiredRouteTest`, `StreamReceiversTest`, `SubmitTest`, `TestGroup` | No: code moved, or follows an interface. | Yes: no assertion, seed or limit has changed. |

@@ -220,10 +220,11 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
                 && !record.getSpec().getPreemptible()) {
             throw new Violation(CONTAINMENT, "flow " + history.flowId + " is preempted, but not preemptible");
         }
-        if (record.getRefusal().getReason() == RefusalReason.ORPHAN) {
+        boolean isOrphan = record.getRefusal().getReason() == RefusalReason.ORPHAN;
+        if (isOrphan || record.getState() == FlowState.INSTALLED) {
             monitors.values().stream()
                     .filter(monitor -> monitor.history.equals(history))
-                    .forEach(FlowMonitor::markOrphanPaths);
+                    .forEach(monitor -> monitor.setOrphan(isOrphan));
         }
         if (!record.getSpec().getDiversityGroup().isEmpty()) {
             FlowRuleChecks.checkGroups(monitors.values(), this::isOfferedAsRegular);

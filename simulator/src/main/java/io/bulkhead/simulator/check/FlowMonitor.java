@@ -196,7 +196,11 @@ final class FlowMonitor {
             throw createViolation(FAIL_STATIC, "the healthy active " + active + " was removed");
         }
         isBystander &= (active == null || !isExempt(active)) && (standby == null || !isExempt(standby));
-        if (isBystander && (active == null || !getVersion(active).mayBeRenamed())) {
+        boolean isRenamed = active != null
+                && newActive != null
+                && Objects.equals(newStandby, standby)
+                && getVersion(active).mayBeRenamedTo(newActive);
+        if (isBystander && !isRenamed) {
             throw createViolation(
                     fabric.hasCompromisedDomain() ? CONTAINMENT : FAIL_STATIC,
                     "with no request or failure, %s and %s became %s and %s"
@@ -332,15 +336,11 @@ final class FlowMonitor {
         return group.isEmpty() || isExempt(walk) ? "" : group;
     }
 
-    void markOrphanPaths() {
-        getWalks().forEach(walk -> getVersion(walk).wasOrphan = true);
+    void setOrphan(boolean isOrphan) {
+        getWalks().forEach(walk -> getVersion(walk).setOrphan(isOrphan));
     }
 
-    boolean wasOrphan(Walk walk) {
-        return getVersion(walk).wasOrphan;
-    }
-
-    private PathVersion getVersion(Walk walk) {
+    PathVersion getVersion(Walk walk) {
         return Objects.requireNonNull(versions.get(walk.version()));
     }
 

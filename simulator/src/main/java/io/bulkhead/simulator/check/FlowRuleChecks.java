@@ -22,14 +22,14 @@ import java.util.function.LongPredicate;
 final class FlowRuleChecks {
     private static final String SRLG_PREFIX = "srlg ";
 
-    private record MemberPath(String flowId, String group, Walk walk, boolean wasShownAsRegular, boolean wasOrphan) {
+    private record MemberPath(String flowId, String group, Walk walk, boolean wasShownAsRegular, PathVersion version) {
         MemberPath(FlowMonitor monitor, String group, Walk walk) {
             this(
                     monitor.history.flowId,
                     group,
                     walk,
                     monitor.history.wasShownAsRegular(walk.version()),
-                    monitor.wasOrphan(walk));
+                    monitor.getVersion(walk));
         }
 
         boolean isRegular(LongPredicate isOfferedAsRegular) {
@@ -41,7 +41,8 @@ final class FlowRuleChecks {
 
     /**
      * At every instant, healthy paths of two members share no link, and no switch but an end switch. They share an SRLG only
-     * if one is provisional, and anything else only if the other was an orphan's too. For a version that the operator has not seen, {@code isOfferedAsRegular} tells that.
+     * if one is provisional, and anything else only if that one was placed while the other was an orphan. For a version that
+     * the operator has not seen, {@code isOfferedAsRegular} tells whether it is provisional.
      */
     static void checkGroups(Collection<FlowMonitor> monitors, LongPredicate isOfferedAsRegular) {
         List<MemberPath> paths = new ArrayList<>();
@@ -84,8 +85,8 @@ final class FlowRuleChecks {
     }
 
     private static boolean shareRisk(MemberPath first, MemberPath second, LongPredicate isOfferedAsRegular) {
-        if ((first.wasOrphan && !second.isRegular(isOfferedAsRegular))
-                || (second.wasOrphan && !first.isRegular(isOfferedAsRegular))) {
+        if ((first.version.mayBeUnknownTo(second.version) && !second.isRegular(isOfferedAsRegular))
+                || (second.version.mayBeUnknownTo(first.version) && !first.isRegular(isOfferedAsRegular))) {
             return false;
         }
         return Sets.intersection(collectTransitRisks(first.walk), collectTransitRisks(second.walk)).stream()

@@ -28,9 +28,6 @@ final class PathVersion {
     int oldestRequestIndex;
     boolean isRemoved;
 
-    /** Its flow was refused for an orphan while the tables had it, so the parent may not know its links. */
-    boolean wasOrphan;
-
     private final Scheduler scheduler;
     private final Fabric fabric;
     private final DecisionClocks clocks;
@@ -41,6 +38,9 @@ final class PathVersion {
 
     /** The last time at which the tables did not carry it to its end. */
     private long lastShutNs = Long.MIN_VALUE;
+
+    /** The end of the time from its flow's refusal for an orphan until its installation; the largest value meanwhile. */
+    private long lastOrphanNs = Long.MIN_VALUE;
 
     PathVersion(
             Scheduler scheduler,
@@ -66,9 +66,21 @@ final class PathVersion {
         return fabric.hasFailedSince(reference, minVerifiedNs);
     }
 
-    /** Returns whether it is within one switch that may have seemed dead. Its entry stays, but can get a new version. */
-    boolean mayBeRenamed() {
-        return reference.wires().isEmpty() && fabric.wasIsolatedSince(reference.ingress(), minVerifiedNs);
+    /** Returns whether both are within one switch that may have seemed dead. Its entry stays, but can get a new version. */
+    boolean mayBeRenamedTo(Walk successor) {
+        return reference.wires().isEmpty()
+                && successor.wires().isEmpty()
+                && reference.ingress().getHost().wasDisconnectedSince(minVerifiedNs)
+                && fabric.wasIsolatedSince(reference.ingress(), minVerifiedNs);
+    }
+
+    void setOrphan(boolean isOrphan) {
+        lastOrphanNs = isOrphan ? Long.MAX_VALUE : Math.min(lastOrphanNs, scheduler.getNowNs());
+    }
+
+    /** Returns whether {@code other} may have been placed while this was an orphan, whose links the parent may not know. */
+    boolean mayBeUnknownTo(PathVersion other) {
+        return lastOrphanNs >= other.minVerifiedNs;
     }
 
     void setOpen(boolean isOpen) {
@@ -112,5 +124,10 @@ final class PathVersion {
 
     private long getMaxReportAgeNs() {
         return MAX_REPORT_AGE_NS + scheduler.getConditions().getMaxStepNs();
+    }
+
+    @Override
+    public String toString() {
+        return "PathVersion[minVerifiedNs=%d, lastOrphanNs=%d]".formatted(minVerifiedNs, lastOrphanNs);
     }
 }
