@@ -101,4 +101,4 @@ Single runs of 8a2233ef on that kind of machine. *Wait* is the time for which it
 | `cut` | 1 | 4.4 | 4 | passes | not recorded | 1,177, 59, 0 | 34 (0) |
 | `cut-compromised` | 40 | 13.3 | | passes | not recorded | 1,389, 1,874, 655 | 0 |
 
-**Every goal is missed,** and the cuts of `wolders` are slower than [the earlier single runs](where-the-time-goes.md#other-cuts-1), mostly on a busier host. No alternating run has shown how much of that is the code's.
+**Every goal is missed,** and the cuts of `wolders` are slower than [the earlier single runs](where-the-time-goes.md#other-cuts-with-the-wider-window), mostly on a busier host. No alternating run has shown how much of that is the code's.

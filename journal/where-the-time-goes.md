@@ -240,7 +240,7 @@ With plans, three runs of 0adf25b4 on the slower machine of the first table took
 All passed the independent checker, and the lab's judge failed them for 639, 96 and 937 false refusals.
 Before the speed work, runs there took 472 to 1,022 ms and failed the judge too. On a quiet faster machine, that code took 422 ms without a violation.
 
-### Other cuts
+### Other cuts with the wider window
 
 Single runs with the default plans, of the code of 2f5f8a53 and the first form of the wider window, on 32 vCPUs (AMD EPYC). *Wait* is the time for which those waited for their host.
 
