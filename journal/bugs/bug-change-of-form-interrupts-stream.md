@@ -29,3 +29,5 @@ All three would end if the later form took over the earlier one's key and paths,
 
 **Tests.** `StreamReceiversTest.changeBetweenDestinationAndDestinationsLosesAndRepeatsNoPacket`, `changeOfFormLosesNoPacketWhileAGroupIsDown`, and `JoinedFlowsTest`.
 `refusedChangeOfFormLosesNoPacket` and `changeOfFormThatIsUndoneAtOnceLosesNoPacket` are expected to fail.
+
+**A regression, fixed.** A drain also refuses the later form as `domain_unavailable`, and then counted the earlier form as moving for good. A model-made tester found that. It now lists the flow as blocked, which `ChangeOfFormDrainTest` shows.

@@ -17,3 +17,5 @@ The skip is at the election, and rounded, because replicas that skip at differen
 Exempting an empty store from that changes how its domains detect a loss, which was not attempted. A random ID for each log would cover both tiers, and needs a new stored format.
 
 **Tests.** `FormerLogTest.domainDiscardsAFormerLog`. `newLogOfARegionRepeatsNoTerm` is expected to fail.
+
+**A regression, fixed.** The installer first renamed `data/` itself, which fails for a mount point, and displaces a link. A model-made tester found that. It now moves the contents.

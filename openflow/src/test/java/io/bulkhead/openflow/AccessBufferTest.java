@@ -21,7 +21,7 @@ class AccessBufferTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"10000, 128", "100000, 128", "1000000, 1400"})
+    @CsvSource({"10000, 64", "50000, 64", "10000, 128", "100000, 128", "1000000, 1400"})
     void queueHoldsSimultaneousBursts(long lineRateKbps, int frameBytes) {
         assertHoldsBursts(lineRateKbps, frameBytes);
     }

@@ -51,9 +51,6 @@ public final class LinkQueues {
     /** The daemon's one sending socket is charged for every queued frame. Four access queues of this size fit it. */
     private static final long MAX_ACCESS_BUFFER_BYTES = 75_000_000;
 
-    /** In frames of 128 bytes, an access queue then holds 0.5 s of its line rate: the bursts of flows that reserve 60% of it. */
-    private static final long KBPS_PER_ACCESS_FRAME = 2;
-
     /** The destination addresses of queue 0. The first is that of Open vSwitch's BFD. */
     private static final List<MacAddress> CONTROL_MACS =
             List.of(MacAddress.of("00:23:20:00:00:01"), Frames.GATEWAY_MAC);
@@ -127,11 +124,12 @@ public final class LinkQueues {
 
     /**
      * No admission keeps an access port's queues from filling. Any other FIFO then returns an error, at which Open vSwitch drops the
-     * rest of its batch, with the frames of other queues.
+     * rest of its batch, with the frames of other queues. One frame for each kbit/s holds 0.5 s in the shortest frames: the bursts
+     * of flows that reserve 60% of the port.
      */
     public static Buffer createAccessBuffer(long capacityKbps, int hostMtu) {
         long maxFrameCount = MAX_ACCESS_BUFFER_BYTES / Math.max(Network.DEFAULT_HOST_MTU, hostMtu);
-        return new Buffer("pfifo_head_drop", Math.min(capacityKbps / KBPS_PER_ACCESS_FRAME, maxFrameCount), "frames");
+        return new Buffer("pfifo_head_drop", Math.min(capacityKbps, maxFrameCount), "frames");
     }
 
     /** Returns the arguments of each command for a link. With {@code isPhysical}, the shaper counts {@link #ETHERNET_FRAMING}. */

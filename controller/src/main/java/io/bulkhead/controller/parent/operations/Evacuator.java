@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.operations;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
+import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
@@ -41,6 +42,7 @@ final class Evacuator {
     private record Failure(Refusal refusal, int count, long retryAtNs) {}
 
     private final BoundaryTopology topology;
+    private final FlowTable flows;
     private final RouteTable routes;
     private final Children children;
     private final DrainTable drains;
@@ -55,6 +57,7 @@ final class Evacuator {
 
     Evacuator(
             BoundaryTopology topology,
+            FlowTable flows,
             RouteTable routes,
             Children children,
             DrainTable drains,
@@ -62,6 +65,7 @@ final class Evacuator {
             StateRecovery recovery,
             long nowNs) {
         this.topology = topology;
+        this.flows = flows;
         this.routes = routes;
         this.children = children;
         this.drains = drains;
@@ -195,8 +199,11 @@ final class Evacuator {
         if (selection.hasEndpointOf(flow)) {
             return createRefusal(RefusalReason.NO_PATH, "the flow has an endpoint in the domain");
         }
-        if (flow.isDeleteRequested()
-                || shouldActivateStandby(flow)
+        if (flow.isDeleteRequested()) {
+            Flow counterpart = flows.findAwaitedCounterpart(flow);
+            return counterpart == null ? null : counterpart.getRefusal();
+        }
+        if (shouldActivateStandby(flow)
                 || flow.getDirections().stream()
                         .noneMatch(direction -> selection.isCrossedByAny(direction.getPaths()))) {
             return null;

@@ -98,8 +98,15 @@ public final class Operations {
         this.requests = requests;
         drains = new DrainTable(topology, store, context.batch(), children, network);
         migrations = engine.migrations;
-        evacuator =
-                new Evacuator(topology, routes, children, drains, migrations, engine.recovery, environment.getTimeNs());
+        evacuator = new Evacuator(
+                topology,
+                context.flows(),
+                routes,
+                children,
+                drains,
+                migrations,
+                engine.recovery,
+                environment.getTimeNs());
         baselines = new Baselines(context);
         reoptimizer = new Reoptimizer(context, drains, baselines, migrations);
         dryRuns = new DryRuns(context, this::getAvoidedDomains);

@@ -10,6 +10,7 @@ import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Receivers;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.match.MatchIndex;
 import io.bulkhead.model.match.MatchRules;
 import io.bulkhead.model.match.PacketMatches;
@@ -66,6 +67,28 @@ public final class FlowTable {
     /** Returns tombstones too. */
     public @Nullable Flow findById(String id) {
         return flowsById.get(id);
+    }
+
+    /**
+     * Returns the later form of the receiver of {@code flow}, if a put has changed only that, and it has no result yet or waits for an
+     * unavailable domain. {@code flow} forwards until the source commits that one.
+     */
+    public @Nullable Flow findAwaitedCounterpart(Flow flow) {
+        FlowSpec spec = flow.getSpec();
+        if (flow.getPaths().isEmpty() || !flow.isVisible() || !Receivers.isOmitted(spec)) {
+            return null;
+        }
+        Flow counterpart = findById(Receivers.getCounterpartId(spec));
+        return counterpart != null
+                        && !counterpart.isDeleteRequested()
+                        && (counterpart.getState() == FlowState.PENDING || isRefusedAsUnavailable(counterpart))
+                        && PacketMatches.haveSameMatch(spec, counterpart.getSpec())
+                ? counterpart
+                : null;
+    }
+
+    private static boolean isRefusedAsUnavailable(Flow flow) {
+        return flow.getRefusal() != null && flow.getRefusal().getReason() == RefusalReason.DOMAIN_UNAVAILABLE;
     }
 
     /** Returns the flows of a request's ID, tombstones too; see {@link Receivers}. */

@@ -8,11 +8,7 @@ import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.controller.parent.state.Validity;
-import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
-import io.bulkhead.model.Receivers;
-import io.bulkhead.model.RefusalReason;
-import io.bulkhead.model.match.PacketMatches;
 import io.bulkhead.protocol.ChangeCause;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
@@ -121,7 +117,7 @@ final class Reconciler {
     private Need advanceFlow(Flow flow, FlowTask task, long nowNs) {
         if (flow.isDeleteRequested()) {
             context.window.releaseSlot(task);
-            if (servesPendingCounterpart(flow)) {
+            if (context.parent.flows().findAwaitedCounterpart(flow) != null) {
                 context.schedule.postponeFlow(flow, nowNs + COUNTERPART_POLL_INTERVAL_NS);
             } else if (flow.getState() != FlowState.DELETED) {
                 flow.getDirections().forEach(committer::sendRemoval);
@@ -177,26 +173,6 @@ final class Reconciler {
             return PinnedPaths.listLostPaths(flow).isEmpty() ? Need.NONE : Need.UPDATE;
         }
         return Need.UPDATE;
-    }
-
-    /**
-     * Returns whether a put has only changed the form of the receiver of {@code flow}, and the new form has no result yet,
-     * or waits for an unavailable domain. The source removes {@code flow} when it commits that one.
-     */
-    private boolean servesPendingCounterpart(Flow flow) {
-        FlowSpec spec = flow.getSpec();
-        if (flow.getPaths().isEmpty() || !flow.isVisible() || !Receivers.isOmitted(spec)) {
-            return false;
-        }
-        Flow counterpart = context.parent.flows().findById(Receivers.getCounterpartId(spec));
-        return counterpart != null
-                && !counterpart.isDeleteRequested()
-                && (counterpart.getState() == FlowState.PENDING || isRefusedAsUnavailable(counterpart))
-                && PacketMatches.haveSameMatch(spec, counterpart.getSpec());
-    }
-
-    private static boolean isRefusedAsUnavailable(Flow flow) {
-        return flow.getRefusal() != null && flow.getRefusal().getReason() == RefusalReason.DOMAIN_UNAVAILABLE;
     }
 
     /**

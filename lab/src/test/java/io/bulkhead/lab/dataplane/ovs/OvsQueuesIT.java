@@ -46,6 +46,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("ovs")
 class OvsQueuesIT {
     private static final int CAPACITY_KBPS = 2000;
+    private static final int ACCESS_QUEUE_FRAME_COUNT = 1_000;
 
     /** They take the link 1 s. */
     private static final int BULK_FRAME_COUNT = 250;
@@ -252,7 +253,7 @@ class OvsQueuesIT {
                             OvsTopology.getAccessInterface(LOCAL_ENDPOINT),
                             CAPACITY_KBPS,
                             false,
-                            LinkQueues.createAccessBuffer(CAPACITY_KBPS, network.hostMtu())));
+                            LinkQueues.createAccessBuffer(ACCESS_QUEUE_FRAME_COUNT, network.hostMtu())));
             dataPlane.start(1, bridge);
             bridge.flushChanges(dataPlane);
 
