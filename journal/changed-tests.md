@@ -111,3 +111,5 @@ A model-made review, by a model that wrote none of these changes. Its own three 
 | Pins that pass, in `EndpointChangeTest`, `InventoryUpdateTest`, `RegionStatusTest` and `RetryOrderTest` | No | Stricter: their assertions are unchanged. |
 | `OvsQueuesIT`, and the lab's Open vSwitch has the documented MTUs and length filters | No | Yes: the same frames and assertions, on the documented setup. Read, not run. |
 | `BystanderTest`, `CredentialsTest`, `FakeParent`, `IdempotencyKeyTest`, `PlanWeaknessTest`, `RegionFreezeTest`, `ReplicaTest`, `RetiredRouteTest`, `StreamReceiversTest`, `SubmitTest`, `TestGroup` | No: code moved, or follows an interface. | Yes: no assertion, seed or limit has changed. |
+| 00d08959: `OvsQueuesIT` names its access queue's size, and `AccessBufferTest` has more cases | No: the documented size has doubled. | Yes: the queue has its earlier 1,000 frames, and the earlier cases stay. Read, not run. |
+| `ControllerProcessTest`, `FlowFilesTest`, `RestoredStreamTest` | No | Stricter: they only gained cases. |
