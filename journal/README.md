@@ -16,6 +16,7 @@ Figures name synthetic reference workloads, which are not in this repository. `w
 - [Refusals in a full network](refusals.md)
 - [Large shortages](shortages.md)
 - [Shortages and slow machines, on many machines](slow-machines.md)
+- [New seeds at the end of version 0.6.0](new-seeds.md)
 - [The order of rank](order-of-rank.md)
 - [Preemption](preemption.md)
 - [Recovery after a storm](recovery-after-a-storm.md)

@@ -30,6 +30,18 @@ class RestoredTokenTest extends GatewayTestBase {
         assertThat(revokeAndRestore(backup)).isIn(401, 503);
     }
 
+    /** The restore of its backup would otherwise suspend the configured tokens. */
+    @Test
+    void gatewayRegistersAgainAtAParentWithEmptyDisksInTheSameTerm() throws Exception {
+        waitUntilRegistered(0);
+        cluster.createToken("before", "viewer");
+
+        cluster.parent.discardAccessTables();
+        cluster.createToken("after", "viewer");
+
+        waitUntilRegistered(0);
+    }
+
     private void startGateway() throws Exception {
         waitUntilRegistered(cluster.startGateway(Clock.systemUTC(), TIMEOUT));
     }

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class RevokedTokens {
     private static final Logger LOG = LoggerFactory.getLogger(RevokedTokens.class);
 
-    private record Registration(long term, long fileId) {}
+    private record Registration(long term, long fileId, boolean isListed) {}
 
     private final Path file;
     private final FileFingerprint fingerprint;
@@ -119,8 +119,11 @@ public final class RevokedTokens {
                 Long.valueOf(fileId).equals(registry.getFileIdsMap().get(gatewayName))
                         && !registry.getAwaitedGatewaysList().contains(gatewayName);
         // Once in a term, or two processes with one name would replace each other's ID without end.
-        Registration registration = new Registration(parent.getTerm(), fileId);
-        if (!isRegistered && !registration.equals(sentRegistration)) {
+        // A parent with empty disks repeats its terms, and lists none.
+        Registration registration = new Registration(parent.getTerm(), fileId, registry.containsFileIds(gatewayName));
+        if (isRegistered && sentRegistration != null && !sentRegistration.isListed()) {
+            sentRegistration = null;
+        } else if (!isRegistered && !registration.equals(sentRegistration)) {
             sentRegistration = registration;
             parent.sendRequest(GatewayMessage.newBuilder()
                             .setRegisterGateway(RegisterGateway.newBuilder()
