@@ -21,3 +21,9 @@ Two runs of CI failed on code that had passed the same script before. A model-ma
 
 At a load average of 270 on 32 cores, two tests of `LabIT` failed with `request_sent_late`: the lab's own client was 2 to 3 s late. One of them also ended with 2 pending flows and 2 false refusals,
 since its cut took 15 s to be reported. Both passed unchanged in the next whole run, on a quieter machine. They need the cores that `.ci/run` assumes.
+
+## The tests on Open vSwitch did not run alone
+
+One run of `.ci/run` on an idle machine failed two of them at about the same second: `OvsDifferentialIT` saw a port go down, and `OvsHostsIT` lost at least 40 datagrams in a row while its 19 controllers restarted.
+Their one JVM ran `OvsDifferentialIT`, `OvsAuthorityIT` and `OvsHostsIT` side by side, since the first two were marked `@Execution(CONCURRENT)`. The likely cause is a stall of the daemons for three BFD intervals, which no log confirms.
+Both annotations are gone. No limit, timing or workload of a test has changed.

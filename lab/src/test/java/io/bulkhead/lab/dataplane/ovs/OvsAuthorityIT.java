@@ -44,11 +44,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Whose credentials a real Open vSwitch of domain west accepts from the controller that it dials. */
-@Execution(ExecutionMode.CONCURRENT)
 @Tag("ovs")
 class OvsAuthorityIT {
     private static final int TIMEOUT_MS = 60_000;

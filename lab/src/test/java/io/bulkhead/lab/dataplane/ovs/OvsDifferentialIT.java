@@ -46,8 +46,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.projectfloodlight.openflow.protocol.OFFlowAdd;
@@ -58,7 +56,6 @@ import org.projectfloodlight.openflow.protocol.instruction.OFInstructionApplyAct
 import org.projectfloodlight.openflow.protocol.oxm.OFOxmTunnelId;
 
 /** Runs the driver against one Open vSwitch bridge, and compares that bridge with the software switch. */
-@Execution(ExecutionMode.CONCURRENT)
 @Tag("ovs")
 class OvsDifferentialIT {
     private static final long MIN_CAPTURE_NS = 1_000_000_000;
