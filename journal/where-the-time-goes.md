@@ -267,3 +267,29 @@ Before the cut, while plans were built, a request was installed in 213 to 293 ms
 3. **A shortage: searches that fail.** After a lost carrier the thread is busy for over 8 s, also on a machine of its own. *Simulated*, the searches take 21 CPU-seconds in 5 s, and 63% of that is the search for new pairs.
 4. **A plan is a cliff on a starved machine.** With a fifth of the CPU time withheld, the plan lacked 29,000 flows at the cut, and p99 was 6.7 s. The cut without a plan took 8.4 s there.
 5. **After the parent's restart,** half of the flows start only 9 s later, and the reroute then takes 6 s. That was not worked on.
+
+## The final runs of version 0.6.0
+
+00d08959 on 32 idle vCPUs (AMD EPYC). With plans it alternated with the first version, and without them with 0.5.0. All twelve runs passed the independent checker.
+
+| | With plans | 10ec75a9 | `--plan-budget 0` | 0.5.0, `--plan-budget 0` |
+| --- | --- | --- | --- | --- |
+| **Reroute p99 in ms, and the limit** | **479; 538; 412** against 80 | 2,386; 2,039; 2,082 | **3,259; 3,854; 2,921** against 350 | 4,202; 4,108; 4,715 |
+| False refusals of the lab's judge | 73; 33; 0 | 0, by its earlier judge | 9; 23; 12 | 29; 27; 51 |
+| Flows that fit and are refused or pending after 2 s | 455; 389; 231 | 713; 1,109; 1,120 | 914; 910; 946 | 830; 805; 787 |
+| The same after 5 s | 0 | 0 | 0 | 0; 0; 170 |
+| Inversions after 10 s (disconnected) | 45; 48; 100 (0) | 487 (25); 466 (81); 452 (49) | 488; 397; 346 (0) | 395 (13); 484 (2); 433 (8) |
+| Waiting for the host, s | 37; 33; 7 | 85; 1; 2 | 9; 47; 5 | 11; 4; 21 |
+
+The median runs. Network, disk and the single domains were not sampled again.
+
+| | With plans | `--plan-budget 0` |
+| --- | --- | --- |
+| Reroute in ms: half; 99%; last | 435; 479; 14,564 | 2,435; 3,259; 14,524 |
+| Committed, as the parent learns it: half; 90%; last | 721; 831; 14,569 | 2,733; 2,887; 14,528 |
+| Core-seconds in the first 2 s: parents; domains; switches; gateways; idle | 14; 20; 10; 2; 14 | 17; 20; 8; 1; 14 |
+| Cores before the cut | 16 | 9 |
+| The busiest parent's controller thread computes | 59% | 59% |
+
+**What stands in the way** is as before: without a plan, one thread of the parent and three quarters of the machine are busy for the first 2 s, and fewer than half of the flows are done by then. The first version is still a second faster.
+With a plan, the 190 flows that it leaves out get their first reservation only after 1.9 s, and the refused flows that fit wait for them.
